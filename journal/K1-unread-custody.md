@@ -31,3 +31,4 @@ frames and one command are new.
 
 `CustodyScenarioTest.damagedCustodyIsRepairedBeforeTheNextDiskIsReplaced`. These fail if the question starts no read: `bitThatFlipsJustBeforeAWipeLosesNothing`, which now
 follows the runbook's command, `DiskRemovalScenarioTest.retirementRepairsTheRemainingCopyOfAnUnacknowledgedMessage` and `diskIsNeededWhileAnotherServerCannotReadItsRetainedState`.
+`CustodyScenarioTest.bitThatFlipsAfterTheLastReadLosesNothing` is the first form of that test, without the command, and is expected to fail.

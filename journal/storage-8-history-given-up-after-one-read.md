@@ -21,5 +21,5 @@ passes it.
 
 ## Tests
 
-`ReadErrorScenarioTest.outageKeepsBacklogOfDurableSubscriptionThatNoPeerOffers` and `ioErrorsNeverTrimHistory` fail without the fix. The
-reproduction gives 1,600 of 1,600.
+`ReadErrorScenarioTest.outageKeepsBacklogOfDurableSubscriptionThatNoPeerOffers` and `ioErrorsNeverTrimHistory` fail without the fix. On real processes,
+`DurableBacklogTest.failedReadOfTheScrubDiscardsNothingOfTheOnlyCopy` repeats the first case.

@@ -1,6 +1,7 @@
 package io.meridel.testing.mqtt;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,6 +46,8 @@ class MixedFullLogTest {
               "mosquitto_sub", "site1-1", "mqttv5", 1, "crew/#", "-c", "-i", "board", "-E")
           .waitForSuccess();
       named.joinGroup("crew", "yard", _ -> {});
+      assertThat(publish(named, OutgoingMessage.of("crew/1", "assigned".getBytes(UTF_8))))
+          .isInstanceOf(PublishOutcome.Stored.class);
       Token hold = ((PublishOutcome.Stored) publish(remote, createMessage("hold", 1))).getToken();
       for (int index = 0; index < 100; index++) {
         assertThat(publish(named, createMessage("track/" + index, 20_000).withRetain()))
@@ -52,13 +55,12 @@ class MixedFullLogTest {
         assertThat(publish(held, createMessage("release", 50_000).withAfter(hold)))
             .isInstanceOf(PublishOutcome.Stored.class);
       }
-      PublishOutcome outcome;
-      do {
-        outcome = publish(named, createMessage("bulk", 128 << 10));
-      } while (outcome instanceof PublishOutcome.Stored);
-      assertThat(outcome).isInstanceOf(PublishOutcome.Refused.class);
+      publishUntilRefused(named);
       cluster.killServers("site1");
       cluster.startServers("site1");
+      cluster.waitForView("site1", TIMEOUT);
+      // A restart can leave the pinned bytes a few KB below the limit.
+      publishUntilRefused(harness.connectClient(harness.createClientOptions("site1")));
       waitForStatus(
           "site1",
           status ->
@@ -74,7 +76,32 @@ class MixedFullLogTest {
                   && status.path("stableCount").asLong() == storedCount
                   && status.at("/retained/messageCount").asLong() == 100);
       ProcessCluster.waitUntil("the group has both members", () -> memberCount.get() == 2);
+      assertThat(
+              clients
+                  .startMosquitto(
+                      "mosquitto_sub",
+                      "site1-1",
+                      "mqttv5",
+                      1,
+                      "crew/#",
+                      "-c",
+                      "-i",
+                      "board",
+                      "-C",
+                      1,
+                      "-W",
+                      30)
+                  .waitForSuccess())
+          .containsExactly("assigned");
     }
+  }
+
+  private void publishUntilRefused(MeridelClient client) {
+    PublishOutcome outcome;
+    do {
+      outcome = publish(client, createMessage("bulk", 128 << 10));
+    } while (outcome instanceof PublishOutcome.Stored);
+    assertThat(outcome).isInstanceOf(PublishOutcome.Refused.class);
   }
 
   private OutgoingMessage createMessage(String subject, int payloadBytes) {

@@ -4,6 +4,7 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.command.Polling;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.LogInspector;
 import io.meridel.devcluster.LocalCluster;
@@ -14,6 +15,7 @@ import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,12 +85,18 @@ class DurableBacklogTest {
 
   @Test
   void limitEndsTheCopiesOnFullServers() {
+    load = new BulkLoad(harness, otherServers.subList(0, 1), 2048);
     fillHolders();
 
     operator.run(FIRST_HOLDER, "subscriptions set-limit " + DURABLE_NAME + " 8MiB");
+    for (int second = 0; second < 30; second++) {
+      load.publishBytes(50 * 2048);
+      Polling.sleep(Duration.ofSeconds(1));
+    }
 
     RetentionTest.waitUntilStable(cluster, load.getStoredCount());
     assertThat(listCopyFields("limitExceeded")).contains("true");
+    new BulkLoad(harness, List.of(FIRST_HOLDER), 2048).publishBytes(1);
   }
 
   @Test
@@ -107,6 +115,28 @@ class DurableBacklogTest {
 
     load.addReader(FIRST_HOLDER, true);
 
+    load.checkHistory();
+  }
+
+  /**
+   * No subscriber reads during the fault, and the other copy is gone, so only the scrub meets it.
+   */
+  @Test
+  void failedReadOfTheScrubDiscardsNothingOfTheOnlyCopy() throws IOException {
+    publishStableBacklog();
+    operator.run(FIRST_HOLDER, "roster retire " + secondHolder);
+    cluster.killServers(secondHolder);
+    Path faultFile =
+        Files.createFile(
+            faultDirectory.resolve(Long.toString(cluster.describeServer(FIRST_HOLDER).pid())));
+
+    operator.waitForStatus(
+        FIRST_HOLDER, "a read has failed", status -> !status.at("/log/damaged").isEmpty());
+    Files.delete(faultFile);
+    // The search for another copy takes 10 s.
+    Polling.sleep(Duration.ofSeconds(25));
+
+    load.addReader(FIRST_HOLDER, true);
     load.checkHistory();
   }
 

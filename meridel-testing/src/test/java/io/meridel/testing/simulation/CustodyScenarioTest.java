@@ -11,6 +11,7 @@ import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.retention.KeepRule;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.Comparator;
 import java.util.List;
@@ -165,6 +166,22 @@ class CustodyScenarioTest {
                 .await()
                 .state())
         .isEqualTo(Operation.State.DONE);
+    custodians.getLast().wipeDisk();
+    simulation.getServers().forEach(SimulatedServer::start);
+    scenario.finish();
+  }
+
+  /** The status is the only go-ahead, and the wipe destroys the last intact copy. */
+  @Test
+  @ExpectedFailure(bug = "K1", message = "P7: no convergence")
+  void bitThatFlipsAfterTheLastReadLosesNothing() {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    SentMessage message = simulation.getClients().getFirst().getMessages().getLast();
+    assertThat(SuccessiveWipes.waitForReplication(simulation, present)).isTrue();
+    custodians
+        .getFirst()
+        .flipBatchBit(
+            getLog(custodians.getFirst()).findBatch(message.stream, message.streamSequence));
     custodians.getLast().wipeDisk();
     simulation.getServers().forEach(SimulatedServer::start);
     scenario.finish();

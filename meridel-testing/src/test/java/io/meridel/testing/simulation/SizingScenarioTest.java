@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
+import io.meridel.core.session.SessionKey;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,6 +78,60 @@ class SizingScenarioTest {
       publishRuns(MESSAGE_COUNT, 1, PAYLOAD_BYTES);
       checkPinnedBytes(simulation.getServers(), 3 * SENT_BYTES);
     }
+  }
+
+  @Test
+  void producersPinTheirMarks() {
+    Settings settings = Settings.createUniform(1, 2).limitBudget(BUDGET_BYTES);
+    settings.maxClientCount = 3000;
+    Scenario large = new Scenario(settings, _ -> false);
+    for (int index = 0; index < settings.maxClientCount; index++) {
+      large.publishAndWait(large.simulation.addClient(large.getServer("site1-1")));
+    }
+    large.runFor(5 * SECOND);
+
+    checkPinnedBytes(large.simulation.getServers(), 100L * settings.maxClientCount);
+  }
+
+  @Test
+  void streamsPinTheirEntries() {
+    int restartCount = 100;
+    for (int count = 0; count < restartCount; count++) {
+      simulation.getServers().forEach(SimulatedServer::kill);
+      simulation.getServers().forEach(SimulatedServer::start);
+      simulation.waitForOneView(simulation.getServers(), 10 * SECOND);
+      scenario.publishAndWait(client);
+    }
+    scenario.runFor(5 * SECOND);
+
+    checkCheckpointBytes(100 * simulation.getCounters().get("shared streams"));
+  }
+
+  @Test
+  void sessionsPinTheirRecordsInEveryCheckpoint() {
+    int sessionCount = 200;
+    String content = "x".repeat(100);
+    for (int index = 0; index < sessionCount; index++) {
+      SessionKey key = new SessionKey("crew", "board" + index);
+      assertThat(
+              new ClientSessionScenarioTest.Connection(scenario, sender.getName(), key)
+                  .write(content))
+          .isPositive();
+    }
+    scenario.runFor(5 * SECOND);
+
+    checkCheckpointBytes((long) sessionCount * (350 + content.length()));
+  }
+
+  /** A server keeps the most checkpoints while the log grows during an absence. */
+  private void checkCheckpointBytes(long checkpointBytes) {
+    scenario.getServer("site1-5").kill();
+    scenario.runFor(2 * SECOND);
+    publishRuns(1000, 4, PAYLOAD_BYTES);
+
+    long formulaBytes = Math.min(16 * checkpointBytes, 6 * checkpointBytes + BUDGET_BYTES / 16);
+    assertThat(sender.getProcess().getLog().getMetadataBytes())
+        .isBetween(formulaBytes / 4, formulaBytes);
   }
 
   private void publishRuns(int runCount, int messagesPerRun, int payloadBytes) {
