@@ -12,10 +12,13 @@ A repair below the history floor needed space below the limit.
 
 The repair of a batch in custody may use the reserve for custody.
 
+That sufficed for only a few batches. The damaged copy stayed pinned beside the new one, and even its compaction left a file with space for it. Now a repair in a full log
+compacts the damaged segment, and the new file has no such space. Beyond the reserve, one segment at a time is repaired.
+
 ## Cost
 
-If that reserve is used up too, the command still waits for `log set-budget` or `--force`.
+A copy of each such segment. In a full log, 20 damaged batches took about 20 s in the simulator.
 
 ## Tests
 
-`DiskRemovalScenarioTest.fullLogRepairsItsCustodyBeforeTheAbsentServerIsRetired`
+`DiskRemovalScenarioTest.fullLogRepairsItsCustodyBeforeTheAbsentServerIsRetired`, with 1 and 20 damaged batches

@@ -7,16 +7,21 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.wire.peer.PeerFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Waits until this server's disk may be replaced. It changes nothing. */
 public final class DiskAudit extends Operation {
   private final ReplicationSurvey survey;
+  private final CustodyAudit audit;
+  private List<Long> damagedServers = List.of();
+  private long coverageQueryId;
   private long queriedAt;
 
   public DiskAudit(Context context, Links links, Publishing publishing, CustodyAudit audit) {
     super(context, links.getRoster(), links, publishing);
+    this.audit = audit;
     survey = new ReplicationSurvey(context, links, audit, ReplicationSurvey.Condition.values());
   }
 
@@ -35,7 +40,12 @@ public final class DiskAudit extends Operation {
     if (!roster.contains(context.getSelfId())) {
       throw AdminException.createConflict(name + " is retired, and only a member can be audited");
     }
-    List<String> deficits = survey.pollMembers(List.of(context.getSelfId()));
+    List<String> uncovered = pollIntactServers();
+    List<String> deficits =
+        new ArrayList<>(
+            survey.pollMembers(
+                List.of(context.getSelfId()), uncovered.isEmpty() ? damagedServers : List.of()));
+    deficits.addAll(uncovered);
     List<Long> unready =
         Stream.concat(
                 Stream.of(context.getSelfId()), links.getLivePeers().stream().map(Peer::getId))
@@ -51,5 +61,18 @@ public final class DiskAudit extends Operation {
               + name
               + ": other servers have read their copies, and its disk may be replaced");
     }
+  }
+
+  /**
+   * Returns what only this server and those with a damaged file have. If that is nothing, this disk
+   * need not wait for theirs, which may be waiting for it.
+   */
+  private List<String> pollIntactServers() {
+    List<Long> damaged = survey.listDamagedServers();
+    if (!damaged.equals(damagedServers)) {
+      damagedServers = damaged;
+      coverageQueryId = context.generateId();
+    }
+    return damaged.isEmpty() ? List.of() : audit.pollReplacement(coverageQueryId, damaged);
   }
 }

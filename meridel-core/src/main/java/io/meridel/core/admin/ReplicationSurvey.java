@@ -55,18 +55,36 @@ final class ReplicationSurvey {
    * leavingServers} waits for. An unreachable member counts only while its link may still come up.
    */
   List<String> pollMembers(Collection<Long> leavingServers) {
+    return pollMembers(leavingServers, List.of());
+  }
+
+  /** The same, if nothing depends on the damaged files of {@code bypassedServers}. */
+  List<String> pollMembers(Collection<Long> leavingServers, List<Long> bypassedServers) {
     List<String> descriptions = new ArrayList<>();
     for (long server : links.getRoster().getMembers()) {
       boolean remains = !leavingServers.contains(server);
       if ((remains || conditions.contains(Condition.REPLICATED)) && queryServer(server)) {
         AuditAnswer answer = answersByServer.get(server);
-        String deficit = answer == null ? "has not answered" : findDeficit(answer, remains);
+        String deficit =
+            answer == null
+                ? "has not answered"
+                : findDeficit(answer, remains, bypassedServers.contains(server));
         if (!deficit.isEmpty()) {
           descriptions.add(links.getName(server) + " " + deficit);
         }
       }
     }
     return descriptions;
+  }
+
+  /** Returns the other members whose last answers named a damaged file. */
+  List<Long> listDamagedServers() {
+    return answersByServer.entrySet().stream()
+        .filter(entry -> entry.getKey() != context.getSelfId())
+        .filter(entry -> !entry.getValue().fileDamage().isEmpty())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   /** Returns false if {@code server} is unreachable. */
@@ -85,14 +103,14 @@ final class ReplicationSurvey {
     return true;
   }
 
-  private String findDeficit(AuditAnswer answer, boolean remains) {
+  private String findDeficit(AuditAnswer answer, boolean remains, boolean bypassed) {
     if (query.verify() && !answer.verified()) {
       return "is reading its copies";
     }
     if (query.verify() && remains && answer.repairing()) {
       return "is repairing damaged messages";
     }
-    if (query.verify() && remains && !answer.fileDamage().isEmpty()) {
+    if (query.verify() && remains && !bypassed && !answer.fileDamage().isEmpty()) {
       return "needs a new disk first, since " + answer.fileDamage();
     }
     if (!conditions.contains(Condition.REPLICATED)) {
@@ -100,6 +118,10 @@ final class ReplicationSurvey {
     }
     if (answer.underReplicatedBytes() > 0) {
       return "has " + answer.underReplicatedBytes() + " under-replicated bytes";
+    }
+    // The removal of other disks does not endanger a subscription that only this one serves.
+    if (!remains && !answer.soleCopy().isEmpty()) {
+      return "must stay, since " + answer.soleCopy();
     }
     return answer.audited() ? "" : "has not confirmed that its data has a second copy";
   }

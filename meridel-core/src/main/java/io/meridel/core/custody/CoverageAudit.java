@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * passes batches that have no confirmed second custodian.
  */
 public final class CoverageAudit {
-  private record Retirement(CoverageSurvey survey, long polledAt) {}
+  /** {@code drained} is false for a disk that is only replaced. */
+  private record Retirement(CoverageSurvey survey, boolean drained, long polledAt) {}
 
   private final Context context;
   private final Links links;
@@ -65,13 +66,31 @@ public final class CoverageAudit {
    */
   public List<String> pollRetirement(
       long commandId, List<Long> leavingServers, List<ServerInfo> addedServers) {
+    return pollSurvey(commandId, true, leavingServers, addedServers);
+  }
+
+  /**
+   * Returns why this disk is still needed if those of {@code damagedServers} do not count, or
+   * nothing. The first call for {@code commandId} starts a survey.
+   */
+  List<String> pollReplacement(long commandId, List<Long> damagedServers) {
+    return pollSurvey(commandId, false, damagedServers, List.of());
+  }
+
+  private List<String> pollSurvey(
+      long commandId, boolean drained, List<Long> leavingServers, List<ServerInfo> addedServers) {
     Retirement previous = retirementsByCommand.get(commandId);
     CoverageSurvey retirementSurvey =
         previous != null
             ? previous.survey()
             : new CoverageSurvey(
-                context, links, contents, 2, listCandidates(leavingServers, addedServers));
-    retirementsByCommand.put(commandId, new Retirement(retirementSurvey, context.getNow()));
+                context,
+                links,
+                contents,
+                drained ? 2 : 1,
+                listCandidates(leavingServers, addedServers));
+    retirementsByCommand.put(
+        commandId, new Retirement(retirementSurvey, drained, context.getNow()));
     retirementSurvey.tick();
     return Stream.concat(
             retirementSurvey.listDeficits().stream(), durableDeficit.apply(leavingServers).stream())
@@ -80,7 +99,7 @@ public final class CoverageAudit {
 
   /** Discards the surveys of {@link #pollRetirement}, since a hand-over has begun again. */
   public void resetRetirements() {
-    retirementsByCommand.clear();
+    retirementsByCommand.values().removeIf(Retirement::drained);
   }
 
   public CustodyFrame.CoverageAnswer answerQuery(Peer sender, CustodyFrame.CoverageQuery query) {
@@ -96,12 +115,14 @@ public final class CoverageAudit {
         .forEach(retirement -> retirement.survey().onAnswer(sender, answer));
   }
 
-  /** Returns whether this disk and another one have all the contents. */
+  /** Returns whether this disk and another one have all the {@link DiskContents}. */
   boolean isCovered() {
-    return survey != null
-        && contents.hasRetainedState()
-        && survey.listDeficits().isEmpty()
-        && durableDeficit.apply(List.of()).isEmpty();
+    return survey != null && contents.hasRetainedState() && survey.listDeficits().isEmpty();
+  }
+
+  /** Describes a durable subscription that needs this disk, or returns an empty string. */
+  String describeSoleCopy() {
+    return durableDeficit.apply(List.of()).orElse("");
   }
 
   /** {@code custodyConfirmed} is whether no batch in this server's custody may lack a partner. */

@@ -121,6 +121,15 @@ public final class CustodyAudit {
    * the count is complete, and the {@link CoverageAudit} has found its other contents elsewhere.
    */
   public boolean isAudited() {
+    return isCustodyAudited() && coverage.describeSoleCopy().isEmpty();
+  }
+
+  /** See {@link CoverageAudit#pollReplacement}. */
+  public List<String> pollReplacement(long commandId, List<Long> damagedServers) {
+    return coverage.pollReplacement(commandId, damagedServers);
+  }
+
+  private boolean isCustodyAudited() {
     // The coverage is surveyed only once no bytes are under-replicated.
     return hasCurrentPartners()
         && restorer.isCountComplete()
@@ -159,7 +168,8 @@ public final class CustodyAudit {
         contents.hasUnstableDamage() || contents.hasPinnedDamage(),
         verifier.getFileDamage(),
         countUnderReplicatedBytes(),
-        isAudited());
+        isCustodyAudited(),
+        coverage.describeSoleCopy());
   }
 
   public void onAnswer(Peer sender, CustodyFrame.CustodyAnswer answer) {

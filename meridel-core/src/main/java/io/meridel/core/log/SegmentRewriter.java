@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,10 @@ final class SegmentRewriter {
     parts.catalog().reportFindings();
     List<BatchLocation> kept = content.batches().stream().filter(keep).toList();
     boolean compactedAlready =
-        summary.compactionId() != 0 && !kept.isEmpty() && kept.size() == content.batches().size();
+        summary.compactionId() != 0
+            && !kept.isEmpty()
+            && kept.size() == content.batches().size()
+            && kept.stream().noneMatch(parts.catalog()::isDamaged);
     boolean copies = job.keep() != null && !compactedAlready;
     if (!haveOtherCopies(unlisted.stream().map(range -> describeGap(summary, range)).filter(keep))
         || (copies && !haveOtherCopies(kept.stream().filter(parts.catalog()::isDamaged)))) {
@@ -99,11 +103,15 @@ final class SegmentRewriter {
       commitCompaction(job, summary, null);
     } else {
       long fileId = parts.manifests().allocateFileId();
+      Map<Boolean, List<BatchLocation>> byDamage =
+          kept.stream().collect(Collectors.partitioningBy(parts.catalog()::isDamaged));
+      List<BatchLocation> intact = Objects.requireNonNull(byDamage.get(false));
+      List<BatchLocation> replaced = Objects.requireNonNull(byDamage.get(true));
       parts
           .tasks()
           .submit(
               Disk.Queue.BULK,
-              () -> copyBatches(summary, kept, fileId),
+              () -> copyBatches(summary, intact, replaced, fileId),
               copied -> finishCopy(job, summary, copied));
     }
   }
@@ -190,8 +198,12 @@ final class SegmentRewriter {
     job.callback().accept(completed);
   }
 
-  /** Verifies each batch on the way, so that damage is not copied. */
-  private Copied copyBatches(SegmentSummary old, List<BatchLocation> kept, long fileId) {
+  /**
+   * Verifies each batch on the way, so that damage is not copied. The file has no space for those
+   * in {@code replaced}, which are known to be damaged.
+   */
+  private Copied copyBatches(
+      SegmentSummary old, List<BatchLocation> kept, List<BatchLocation> replaced, long fileId) {
     Disk disk = parts.disk();
     SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), old.id(), fileId);
     int fileBytes =
@@ -200,7 +212,7 @@ final class SegmentRewriter {
                 .mapToInt(batch -> RecordHeader.computeRecordBytes(batch.length()))
                 .sum();
     SegmentContent content = SegmentContent.createEmpty();
-    List<BatchLocation> damaged = new ArrayList<>();
+    List<BatchLocation> damaged = new ArrayList<>(replaced);
     String source = old.formatFileName();
     int offset = RecordHeader.BYTES;
     try (Disk.Output output = disk.open(file.name())) {

@@ -19,6 +19,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,10 +126,13 @@ public final class RangeFetcher implements Custody.Collector {
     long lastSequence = header.computeLastSequence();
     // What only other servers need must not take the reserve from what this one has to deliver.
     int length = batch.bytes().size();
+    List<Long> damagedSegments = budget.hasFreeSpace() ? List.of() : listSegmentsWith(header);
     boolean fits =
         custody.isAwaited(header.stream(), header.firstSequence())
             ? budget.canPin(length, List.of())
             : budget.hasFreeSpace() || (isInCustody(header) && budget.canPin(0, List.of()));
+    fits |=
+        isInCustody(header) && damagedSegments.stream().anyMatch(reclaimer::mayRepairBeyondReserve);
     if (!budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence))) {
       return;
     }
@@ -141,6 +145,7 @@ public final class RangeFetcher implements Custody.Collector {
           }
           if (log.findBatch(header.stream(), lastSequence) == null) {
             log.appendBatch(batch);
+            damagedSegments.forEach(reclaimer::releaseDamagedCopy);
           }
           job.nextSequence = lastSequence + 1;
           job.searchInterval = 0;
@@ -167,6 +172,14 @@ public final class RangeFetcher implements Custody.Collector {
             search(key, job);
           }
         });
+  }
+
+  private List<Long> listSegmentsWith(BatchHeader header) {
+    List<Long> segments = new ArrayList<>();
+    log.forEachBatch(
+        new StreamRange(header.stream(), header.firstSequence(), header.computeLastSequence()),
+        location -> segments.add(location.segment()));
+    return segments;
   }
 
   private boolean isInCustody(BatchHeader header) {

@@ -5,6 +5,7 @@ import io.meridel.core.retention.KeepRule.Need;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -37,7 +38,7 @@ public final class Reclaimer {
   private final KeepRule keepRule;
   private final HistoryFloor floor;
   private final HistoryTrimmer trimmer;
-  private final Map<Long, Retry> retriesBySegment = new TreeMap<>();
+  private final NavigableMap<Long, Retry> retriesBySegment = new TreeMap<>();
   private long pinIndex = Long.MAX_VALUE;
   private int compactionCount;
 
@@ -66,6 +67,29 @@ public final class Reclaimer {
   /** Returns whether batches of {@code segment} may vanish although they are readable now. */
   public boolean isCompacting(long segment) {
     return segments.isCompacting(segment);
+  }
+
+  /**
+   * Schedules the compaction of {@code segment}, in which a damaged batch has been replaced. Both
+   * copies count as pinned until then.
+   */
+  public void releaseDamagedCopy(long segment) {
+    SegmentUsage usage = segments.find(segment);
+    if (usage != null && segments.isCompactable(usage)) {
+      segments.setBlocked(usage, true);
+      retriesBySegment.put(segment, computeRetry(null));
+    }
+  }
+
+  /**
+   * Returns whether the repairs of {@code segment} may exceed the reserve for custody. One segment
+   * at a time may, since its compaction then returns the space.
+   */
+  public boolean mayRepairBeyondReserve(long segment) {
+    SegmentUsage usage = segments.find(segment);
+    return usage != null
+        && segments.isCompactable(usage)
+        && (retriesBySegment.isEmpty() || retriesBySegment.firstKey() == segment);
   }
 
   /** Counts all that is delivered from {@code index} on as pinned. The maximum stands for none. */

@@ -190,6 +190,11 @@ public final class SegmentTable {
     }
   }
 
+  /** Returns whether {@code segment} has no journal record that a compaction would have to keep. */
+  boolean isCompactable(SegmentUsage segment) {
+    return isListed(segment) && isBelowFloor(segment);
+  }
+
   private boolean isBelowFloor(SegmentUsage segment) {
     return segment.compacted || segment.journalEnd <= floorIndex;
   }

@@ -13,6 +13,7 @@ import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.core.roster.Roster;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RepairFrame;
@@ -316,7 +317,48 @@ class DiskRemovalScenarioTest {
   }
 
   @Test
-  void fullLogRepairsItsCustodyBeforeTheAbsentServerIsRetired() {
+  void auditWaitsForAnAbsentHolderOnlyAtTheOtherHolderAndNamesTheSubscription() {
+    start(Settings.createUniform(1, 4));
+    SimulatedServer absent = scenario.getServer("site1-4");
+    new DurableApp(simulation, absent, "board", "track/#");
+    scenario.runFor(3 * SECOND);
+    SimulatedServer holder =
+        scenario.getServer(DurableApp.getSubscriptions(absent).listCopies().getLast().server());
+    absent.kill();
+    SimulatedServer other = simulation.getServersExcept(List.of(absent, holder)).getFirst();
+
+    SimulatedCommand otherAudit =
+        SimulatedCommand.start(simulation, other, Administration::startDiskAudit);
+    SimulatedCommand holderAudit =
+        SimulatedCommand.start(simulation, holder, Administration::startDiskAudit);
+    // The custody that is shared with the absent server is copied after a minute.
+    scenario.runFor(80 * SECOND);
+
+    assertThat(otherAudit.isDone()).as("%s", otherAudit).isTrue();
+    assertThat(holderAudit.toString()).contains("RUNNING", "durable subscription board");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void serversWithDamagedFilesWaitForEachOtherOnlyIfNoOtherIsIntact(int serverCount) {
+    start(Settings.createUniform(1, serverCount));
+    List<SimulatedServer> damaged = simulation.getServers().subList(0, 2);
+    trimLogs();
+    for (SimulatedServer server : damaged) {
+      server.failReads(SimulatedDisk.ReadFault.createOutage(".*\\.marks", false));
+    }
+
+    SimulatedCommand audit =
+        SimulatedCommand.start(simulation, damaged.getFirst(), Administration::startDiskAudit);
+    scenario.runFor(15 * SECOND);
+
+    assertThat(audit.toString())
+        .contains(serverCount == 2 ? "site1-2 needs a new disk first" : "may be replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void fullLogRepairsItsCustodyBeforeTheAbsentServerIsRetired(int damagedCount) {
     start(Settings.createUniform(1, 6));
     SimulatedServer absent = scenario.getServer("site1-6");
     List<SimulatedServer> present = simulation.getServersExcept(List.of(absent));
@@ -330,19 +372,27 @@ class DiskRemovalScenarioTest {
         present.stream()
             .max(Comparator.comparingLong(server -> server.getStatus().log().pinnedBytes()))
             .orElseThrow();
-    SentMessage message =
+    List<SentMessage> kept =
         simulation.getClients().getFirst().getMessages().stream()
             .filter(sent -> sent.isStored() && sent.getStoredOn().contains(fullest.getName()))
-            .findFirst()
-            .orElseThrow();
-    fullest.flipBatchBit(
-        fullest.getProcess().getLog().findBatch(message.stream, message.streamSequence));
+            .toList();
+    assertThat(kept).hasSizeGreaterThanOrEqualTo(damagedCount);
+    IntStream.range(0, damagedCount)
+        .mapToObj(index -> kept.get(index * kept.size() / damagedCount))
+        .map(sent -> fullest.getProcess().getLog().findBatch(sent.stream, sent.streamSequence))
+        .distinct()
+        .forEach(fullest::flipBatchBit);
 
-    assertThat(
-            SimulatedCommand.retireServers(simulation, fullest, List.of(absent), false)
-                .await()
-                .state())
-        .isEqualTo(Operation.State.DONE);
+    SimulatedCommand retirement =
+        SimulatedCommand.retireServers(simulation, fullest, List.of(absent), false);
+    Roster roster = ((ProtocolNode) fullest.getNode()).getParts().roster;
+    simulation.waitUntil(
+        "the absent server is retired",
+        60 * SECOND,
+        () -> roster.isRetired(absent.getInfo().computeId()));
+    // From now on, messages are stable without it.
+    simulation.removeServer(absent);
+    assertThat(retirement.await().state()).isEqualTo(Operation.State.DONE);
   }
 
   @Test

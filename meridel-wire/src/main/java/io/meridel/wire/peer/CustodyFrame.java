@@ -57,7 +57,9 @@ public sealed interface CustodyFrame extends PeerFrame {
    * @param repairing whether a batch that it must keep is damaged
    * @param fileDamage empty, or what is wrong with a file other than a segment
    * @param underReplicatedBytes the sender's custody that no other server has confirmed
-   * @param audited whether the sender's disk has the only copy of nothing else
+   * @param audited whether the sender's disk has the only copy of nothing else, apart from the
+   *     messages of durable subscriptions
+   * @param soleCopy empty, or the durable subscription for which the sender's disk is needed
    */
   @Tag(107)
   record AuditAnswer(
@@ -66,7 +68,8 @@ public sealed interface CustodyFrame extends PeerFrame {
       boolean repairing,
       String fileDamage,
       long underReplicatedBytes,
-      boolean audited)
+      boolean audited,
+      String soleCopy)
       implements CustodyFrame {}
 
   /**
