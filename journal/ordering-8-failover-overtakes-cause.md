@@ -13,11 +13,14 @@ unreachable, the message depends on a site barrier, which only an answer from th
 
 The answer to a barrier is in no token. It follows all that the site did until the heal, so the message would compare as after concurrent holds, and would delete them.
 
+**Third fix.** The client asks for its server's frontier when it connects and once a second, and a run that gets no answer follows the last one. An earlier version of the
+proof below overlooked that a client can learn of the hold before it publishes. It holds only for a hold after that answer.
+
 **No fix for a cut inside the site.** An app publishes at A, gets no answer, and continues at B of the same site. A and C are unreachable. In one execution both have crashed, so
 the app has stayed with its site, and P10 demands delivery. In the other they run behind a cut, and A has delivered a hold that only they have, so P3 forbids delivery.
 The client and B's component receive the same bytes in both. An unnamed MQTT client or one of 0.2.0 does not say where it was, so the same holds for it across sites.
 
-**Cost.** One more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut. An app that fails over to another site without an
+**Cost.** One query a second for each client, one more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut. An app that fails over to another site without an
 answer is [held until its own can answer](causal-2-peer-answers-for-failed-server.md). Any such failover takes a query round.
 
 `meridel bench --size 2KiB` against 3 servers on tmpfs, one run each. Servers and load shared 4 cores of an overloaded virtual machine, and the servers differ by the other fixes of 0.3.0 too.

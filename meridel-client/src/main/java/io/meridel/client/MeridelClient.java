@@ -216,12 +216,19 @@ public final class MeridelClient implements AutoCloseable {
             .toList();
     Frontier known = context.getFrontier();
     long firstServer = Ids.hashName(getServerName());
+    Frontier afterFailover = known.join(pipeline.getServerFrontier());
     return Request.send(
             exchanges,
             threads,
             id -> new ClientFrame.GetCurrentFrontier(id, hashes, firstServer),
             ServerFrame.CurrentFrontier.class,
-            answer -> new Token(getClusterId(), known.join(answer.frontier())))
+            answer ->
+                new Token(
+                    getClusterId(),
+                    answer
+                        .frontier()
+                        .join(
+                            Ids.hashName(getServerName()) == firstServer ? known : afterFailover)))
         .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 

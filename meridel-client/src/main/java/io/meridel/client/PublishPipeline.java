@@ -48,6 +48,7 @@ final class PublishPipeline {
   private static final int MAX_LINGERING_BYTES = MessageLimits.MAX_RUN_BYTES * 3 / 4;
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");
 
   private static final String TOKEN_LIMIT_DETAIL =
@@ -100,6 +101,8 @@ final class PublishPipeline {
   private long retryAtNanos;
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private boolean progressed;
+  private boolean refreshPending;
+  private long refreshedAtNanos;
   private boolean retryAtSameServer;
 
   /** When the server last made runs wait for admission, and when {@code publish} last blocked. */
@@ -204,6 +207,11 @@ final class PublishPipeline {
     return options.producerName != null;
   }
 
+  /** Returns what the present or last server had delivered about a second ago. */
+  Frontier getServerFrontier() {
+    return callLocked(state::getServerFrontier);
+  }
+
   long getNextSequence() {
     return callLocked(() -> state.getNextSequence() + (openRun == null ? 0 : openRun.getCount()));
   }
@@ -241,6 +249,7 @@ final class PublishPipeline {
           // The app published the open run at the previous server.
           sealOpenRun();
           state.setServer(welcome.server());
+          refreshServerFrontier(newConnection);
           if (!closed) {
             startSession();
           }
@@ -308,10 +317,14 @@ final class PublishPipeline {
   void onFrontier(ServerFrame.SessionFrontier answer) {
     runLocked(
         () -> {
-          // A server that answers queries can still be unable to store the runs in flight.
-          progressed |= state.getInFlightRunCount() == 0;
           state.onFrontier(answer);
-          signalWriter();
+          if (answer.session() == ProducerState.REFRESH_QUERY.session()) {
+            refreshPending = false;
+          } else {
+            // A server that answers queries can still be unable to store the runs in flight.
+            progressed |= state.getInFlightRunCount() == 0;
+            signalWriter();
+          }
         });
   }
 
@@ -359,6 +372,11 @@ final class PublishPipeline {
             if (retryPending && nowNanos - retryAtNanos >= 0) {
               retry();
             }
+          }
+          if (connection != null
+              && !refreshPending
+              && System.nanoTime() - refreshedAtNanos >= REFRESH_INTERVAL_NANOS) {
+            refreshServerFrontier(connection);
           }
           boolean stalled =
               (state.getInFlightRunCount() > 0 || state.isQueryPending()) && !progressed;
@@ -602,6 +620,12 @@ final class PublishPipeline {
     retryPending = false;
     state.startSession();
     signalWriter();
+  }
+
+  private void refreshServerFrontier(Connection target) {
+    refreshPending = true;
+    refreshedAtNanos = System.nanoTime();
+    target.send(ProducerState.REFRESH_QUERY);
   }
 
   private void signalWriter() {

@@ -66,6 +66,14 @@ public interface Publisher {
       return UnknownPast.DEFAULT;
     }
 
+    /**
+     * Returns the token of the retained values that the possible resend at {@code firstSequence}
+     * must replace to fit the quota. It is called once for each such run.
+     */
+    default Frontier takeRequiredReplacement(long firstSequence) {
+      return Frontier.EMPTY;
+    }
+
     /** Returns whether a drain lets the runs pass, since no other server could take them. */
     default boolean isExemptFromDrain() {
       return false;

@@ -39,6 +39,13 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the caller's representation of a run's messages
  */
 public final class ProducerState<T> {
+  /**
+   * Asks outside any session what the server has delivered. If the server later fails before it
+   * answers for a run, the run follows at least that.
+   */
+  public static final ClientFrame.GetFrontier REFRESH_QUERY =
+      new ClientFrame.GetFrontier(0, List.of(), List.of());
+
   /** The window of a session until its first outcome, which bounds the cost of a failed retry. */
   static final int INITIAL_WINDOW_BYTES = 1 << 20;
 
@@ -85,7 +92,14 @@ public final class ProducerState<T> {
   /** The number that the app assumes for its next message while there is a refusal. */
   private long nextRefusedSequence;
 
+  /** The number under which a server has last found other content. */
+  private long conflictingSequence;
+
   private long serverId = Ids.NONE;
+
+  /** The last answer of the present server to a {@link #REFRESH_QUERY}. */
+  private Frontier serverFrontier = Frontier.EMPTY;
+
   private long session;
   private boolean sessionOpen;
   private boolean sessionAcknowledged;
@@ -142,7 +156,23 @@ public final class ProducerState<T> {
 
   /** Sets the server whose deliveries precede the runs that are enqueued from now on. */
   public void setServer(String name) {
-    serverId = Ids.hashName(name);
+    long newServerId = Ids.hashName(name);
+    if (newServerId == serverId) {
+      return;
+    }
+    for (Run<T> run : unsent) {
+      if (run.unansweredServerId == serverId
+          && run.firstToken == null
+          && run.firstSequence() > possiblyAppendedSequence) {
+        run.token = run.token.join(serverFrontier);
+      }
+    }
+    serverId = newServerId;
+    serverFrontier = Frontier.EMPTY;
+  }
+
+  public Frontier getServerFrontier() {
+    return serverFrontier;
   }
 
   /** Ends the current session, if any, and starts one that resends every run with no outcome. */
@@ -195,6 +225,10 @@ public final class ProducerState<T> {
 
   /** Joins the answer into the tokens of the runs that were enqueued before its query. */
   public void onFrontier(ServerFrame.SessionFrontier answer) {
+    if (answer.session() == REFRESH_QUERY.session()) {
+      serverFrontier = answer.frontier();
+      return;
+    }
     if (answer.session() != session || !isQueryPending()) {
       return;
     }
@@ -323,6 +357,9 @@ public final class ProducerState<T> {
       refusingServerCount++;
       return Retry.AT_NEXT_SERVER;
     }
+    if (reason == RefusalReason.SEQUENCE_CONFLICT) {
+      conflictingSequence = refused.firstSequence();
+    }
     // A server that is catching up accepts soon, so the caller's timeout bounds that wait.
     if (reason != RefusalReason.CATCHING_UP) {
       refuseUnsent(
@@ -353,7 +390,8 @@ public final class ProducerState<T> {
    */
   public boolean isPossiblyStored(long sequence, Refusal cause) {
     return sequence < firstNewSequence
-        && !cause.reason().equals(RefusalReason.SEQUENCE_CONFLICT.getCode());
+        && !(sequence == conflictingSequence
+            && cause.reason().equals(RefusalReason.SEQUENCE_CONFLICT.getCode()));
   }
 
   /** Refuses, in order, every run that is not in flight and cannot have been appended. */

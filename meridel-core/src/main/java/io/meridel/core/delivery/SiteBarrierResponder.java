@@ -5,9 +5,11 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.SiteBarrier;
 import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.ServerState;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,7 +47,7 @@ public final class SiteBarrierResponder {
   }
 
   private void startAnswer(SiteBarrierAnswer answer, SiteBarrier barrier) {
-    boolean retired = links.getRoster().getSiteMembers(answer.site()).isEmpty();
+    boolean retired = links.getRoster().isRetiredSite(answer.site());
     if (startedAnswers.contains(answer)
         || !(retired || answer.site().equals(context.getSelf().site()))) {
       return;
@@ -83,7 +85,17 @@ public final class SiteBarrierResponder {
         new HashSet<>(barrier.selectServers(links.getRoster().getSiteMembers(answer.site())));
     absentServers.remove(context.getSelfId());
     links.getLiveSitePeers().forEach(peer -> absentServers.remove(peer.getId()));
-    return absentServers.isEmpty() || answer.site().equals(siteBarriers.getWriterSite(answer));
+    return (absentServers.isEmpty() && !hasServerInUnlistedSite(barrier))
+        || answer.site().equals(siteBarriers.getWriterSite(answer));
+  }
+
+  /** The writer of {@code barrier} does not know a site that was added during the split. */
+  private boolean hasServerInUnlistedSite(SiteBarrier barrier) {
+    return barrier.servers().stream()
+        .map(links.getRoster()::find)
+        .filter(Objects::nonNull)
+        .map(ServerInfo::site)
+        .anyMatch(site -> !barrier.sites().contains(site));
   }
 
   /** A second server has what an absent one has delivered, and that server can be in any site. */

@@ -116,6 +116,12 @@ public final class Roster {
         .toList();
   }
 
+  /** Returns whether {@code site} has had servers, all of which are retired. */
+  public boolean isRetiredSite(String site) {
+    return getSiteMembers(site).isEmpty()
+        && known.values().stream().anyMatch(server -> server.site().equals(site));
+  }
+
   /** Returns a current or retired server, or null. */
   public @Nullable ServerInfo find(long server) {
     return known.get(server);

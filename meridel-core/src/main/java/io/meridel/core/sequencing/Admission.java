@@ -173,6 +173,10 @@ public final class Admission {
   }
 
   /** Returns whether the journal records before {@code index} are durable. */
+  boolean implies(Frontier closed, Frontier other) {
+    return other.isEmpty() || streams.implies(closed, other);
+  }
+
   boolean isJournalDurable(long index) {
     return journal.getDurableEnd() >= index;
   }

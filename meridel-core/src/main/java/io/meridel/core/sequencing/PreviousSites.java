@@ -13,12 +13,12 @@ import java.util.Objects;
 
 /** Selects the sites that may have delivered the causes of an {@link UnknownPast}. */
 record PreviousSites(Context context, Roster roster, StreamTable streams, NamedProducers names) {
-  List<String> selectForServers(List<Long> servers) {
-    return servers.stream()
-        .map(roster::find)
-        .filter(Objects::nonNull)
-        .map(ServerInfo::site)
-        .toList();
+  /** A server that was added on the other side of a split can be in any site. */
+  Collection<String> selectForServers(List<Long> servers) {
+    List<ServerInfo> known = servers.stream().map(roster::find).filter(Objects::nonNull).toList();
+    return known.size() < servers.size()
+        ? roster.getSites()
+        : known.stream().map(ServerInfo::site).toList();
   }
 
   /**

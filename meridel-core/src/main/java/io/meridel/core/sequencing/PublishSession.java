@@ -181,6 +181,13 @@ final class PublishSession implements Publisher {
         : new ProducerRun(first.producer(), first.firstSequence(), runs.size());
   }
 
+  /** Refuses the next run, unless the session ignores further runs. */
+  void refuseUnlessEnded(long firstSequence, RefusalReason reason) {
+    if (!refusing && !closed) {
+      refuse(firstSequence, reason);
+    }
+  }
+
   void refuse(long firstSequence, RefusalReason reason) {
     refusing = true;
     listener.onRefused(firstSequence, reason);

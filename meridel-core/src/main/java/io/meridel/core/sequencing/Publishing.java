@@ -141,10 +141,7 @@ public final class Publishing {
 
   public Publisher open(ProducerId producer, Publisher.Listener listener) {
     return admissionControl.openPublisher(
-        listener,
-        outcomes ->
-            openSession(
-                producer, listener.isPredecessorInToken(), listener.getUnknownPast(), outcomes));
+        listener, outcomes -> openSession(producer, listener, outcomes));
   }
 
   /**
@@ -186,10 +183,7 @@ public final class Publishing {
   }
 
   private Publisher openSession(
-      ProducerId producer,
-      boolean predecessorInToken,
-      UnknownPast unknownPast,
-      Publisher.Listener listener) {
+      ProducerId producer, Publisher.Listener client, Publisher.Listener outcomes) {
     nextRouterIndex = (nextRouterIndex + 1) % routers.size();
     PublishSession session =
         new PublishSession(
@@ -198,14 +192,17 @@ public final class Publishing {
             context,
             admission,
             producer,
-            predecessorInToken,
-            listener);
+            client.isPredecessorInToken(),
+            outcomes);
     return new ResendChecker(
         this,
         admission,
         context.getLog(),
         producer,
-        context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE) ? unknownPast : new UnknownPast(List.of(), 0),
+        context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)
+            ? client.getUnknownPast()
+            : new UnknownPast(List.of(), 0),
+        client::takeRequiredReplacement,
         session);
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class ResendChecker implements Publisher {
   private final Admission admission;
   private final ProducerId producer;
   private final UnknownPast unknownPast;
+  private final LongFunction<Frontier> requiredReplacements;
   private final PublishSession target;
   private final UndigestedCopies undigestedCopies;
   private final ArrayDeque<Run> waiting = new ArrayDeque<>(1);
@@ -51,7 +53,9 @@ final class ResendChecker implements Publisher {
       Log log,
       ProducerId producer,
       UnknownPast unknownPast,
+      LongFunction<Frontier> requiredReplacements,
       PublishSession target) {
+    this.requiredReplacements = requiredReplacements;
     this.unknownPast = unknownPast;
     this.publishing = publishing;
     this.admission = admission;
@@ -236,11 +240,18 @@ final class ResendChecker implements Publisher {
       Frontier dependencies =
           awaited.stream().map(admission.getHeldNames()::readToken).reduce(token, Frontier::join);
       SharedBuffer checked = block;
+      Frontier replaced = Frontier.EMPTY;
       if (pastIfNew != null && copies.isEmpty()) {
-        Frontier replaced = hasPassed(HistoryChecks.MAX_SILENT_SERVERS) ? pastIfNew : commonPast;
+        replaced = hasPassed(HistoryChecks.MAX_SILENT_SERVERS) ? pastIfNew : commonPast;
         dependencies = dependencies.join(replaced);
         checked =
             RetainedBlocks.createEnvelope(block, RetainedBlocks.Context.createForResend(replaced));
+      }
+      long firstSequence = messages.getFirst().firstSequence();
+      if (!admission.implies(replaced, requiredReplacements.apply(firstSequence))
+          && !publishing.hasDeliveredRuns(messages)) {
+        target.refuseUnlessEnded(firstSequence, RefusalReason.RETAINED_QUOTA);
+        return true;
       }
       // Like a message that this process has sent, it is stored beside the conflicting one.
       target.publishNamed(

@@ -9,6 +9,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +36,7 @@ final class SiteChecks {
     private final QueryRounds.Round round = rounds.requestViewRound();
     private final Set<String> remainingSites;
     private final List<Long> previousServers;
+    private final Set<Long> unknownServers;
     private final Runnable wake;
     private final Map<String, Frontier> frontiersBySite = new HashMap<>();
     private boolean writingBarrier;
@@ -45,10 +46,8 @@ final class SiteChecks {
       this.remainingSites = new TreeSet<>(sites);
       this.previousServers = previousServers;
       this.wake = wake;
-      previousServers.stream()
-          .map(links.getRoster()::find)
-          .filter(Objects::nonNull)
-          .forEach(server -> round.askDirectly(server.site()));
+      this.unknownServers = new HashSet<>(previousServers);
+      addSitesOfKnownServers();
     }
 
     /** Returns what the runs must follow beyond this server's deliveries, or null until the end. */
@@ -71,7 +70,28 @@ final class SiteChecks {
     }
 
     private ControlRecord.SiteBarrier createBarrier() {
-      return new ControlRecord.SiteBarrier(List.copyOf(remainingSites), previousServers);
+      return new ControlRecord.SiteBarrier(
+          List.copyOf(remainingSites),
+          previousServers.stream()
+              .filter(
+                  id -> {
+                    ServerInfo server = links.getRoster().find(id);
+                    return server == null || remainingSites.contains(server.site());
+                  })
+              .toList());
+    }
+
+    /** The delivery of the answers can add a previous server to the roster. */
+    private void addSitesOfKnownServers() {
+      for (long id : List.copyOf(unknownServers)) {
+        ServerInfo server = links.getRoster().find(id);
+        if (server != null) {
+          unknownServers.remove(id);
+          remainingSites.add(server.site());
+          frontiersBySite.remove(server.site());
+          round.askDirectly(server.site());
+        }
+      }
     }
 
     private @Nullable Frontier findFrontier(String site) {
@@ -100,6 +120,7 @@ final class SiteChecks {
     /** Returns whether the answers include a holder of each message that is delivered anywhere. */
     private boolean hasAllAnswers() {
       Set<Long> silentServers = new HashSet<>(links.getRoster().getMembers());
+      silentServers.addAll(unknownServers);
       round.listAnsweredServers().forEach(silentServers::remove);
       return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
           && (round.isComplete(_ -> true)
@@ -156,6 +177,7 @@ final class SiteChecks {
     }
     Map<ControlRecord.SiteBarrier, List<Check>> checksByBarrier = new LinkedHashMap<>();
     for (Check check : List.copyOf(pendingChecks)) {
+      check.addSitesOfKnownServers();
       check.remainingSites.removeIf(check::isDelivered);
       if (check.remainingSites.isEmpty() || check.hasDeliveredAllAnswers()) {
         check.token = Frontier.EMPTY;

@@ -17,7 +17,9 @@ import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ public final class PublishSession {
 
   /** Only the node's thread uses this. */
   private boolean refusedAtNode;
+
+  /** By the first number of each run. Only the node's thread uses this. */
+  private final Map<Long, Frontier> requiredReplacements = new HashMap<>();
 
   private boolean closed;
 
@@ -218,7 +223,11 @@ public final class PublishSession {
         releaseQuota =
             services.retainedQuota.reserveGrowth(block, replacesOnlyOwnValues ? producer : null);
       } catch (InvalidMessageException e) {
-        quotaError = e;
+        releaseQuota =
+            possibleResend && replacesOnlyOwnValues
+                ? tryReserveReplacement(firstSequence, block)
+                : null;
+        quotaError = releaseQuota == null ? e : null;
       }
     }
     nextSequence = firstSequence + count;
@@ -233,6 +242,22 @@ public final class PublishSession {
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
     return hasRetained ? RetainedBlocks.createEnvelope(block, retainedContext) : block;
+  }
+
+  /**
+   * Reserves the growth of a possible resend as if it replaced all values, which the node then
+   * verifies. Returns null if that exceeds the quota too.
+   */
+  private @Nullable Runnable tryReserveReplacement(long firstSequence, SharedBuffer block) {
+    Runnable releaseQuota;
+    try {
+      releaseQuota = services.retainedQuota.reserveGrowth(block, null);
+    } catch (InvalidMessageException _) {
+      return null;
+    }
+    Frontier replaced = services.retainedQuota.joinValueTokens(block);
+    loop.execute(() -> requiredReplacements.put(firstSequence, replaced));
+    return releaseQuota;
   }
 
   private void postRefusal(long firstSequence, InvalidMessageException error) {
@@ -349,6 +374,11 @@ public final class PublishSession {
     @Override
     public boolean isExemptFromDrain() {
       return exemptFromDrain;
+    }
+
+    @Override
+    public Frontier takeRequiredReplacement(long firstSequence) {
+      return Objects.requireNonNullElse(requiredReplacements.remove(firstSequence), Frontier.EMPTY);
     }
 
     @Override

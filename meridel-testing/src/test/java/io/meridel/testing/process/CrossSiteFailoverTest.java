@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A release that has no token of its hold is stored on the other side of a split. */
@@ -38,17 +39,50 @@ class CrossSiteFailoverTest {
     publishHold();
     cluster.pauseServers("site1-1");
     OutgoingMessage message = OutgoingMessage.of("track/17", "release".getBytes(UTF_8));
-    CompletableFuture<PublishOutcome> release =
-        usesOutbox
-            ? client
-                .captureToken(message)
-                .thenCompose(token -> client.publish(message.withFirstToken(token)))
-            : client.publish(message);
+    CompletableFuture<PublishOutcome> release = publishMessage(client, message, usesOutbox);
     cluster.killServers("site1-1");
     assertStored(release);
     cluster.startServers("site1-1");
 
-    healAndAssertOrder(cluster);
+    healAndAssertOrder(cluster, "release");
+  }
+
+  /** No site barrier can name the hold, and none is written for a cut inside the client's site. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "site1; site2; site2-1; false",
+        "site1; site2; site2-1; true",
+        "site1-1,site2-1; site1-2,site2-2; site1-2; false"
+      })
+  void deletionRemovesAHoldThatTheFailedServerHadReported(
+      String firstSide, String secondSide, String nextServer, boolean usesOutbox)
+      throws IOException {
+    LocalCluster cluster = harness.start(2, 2);
+    cluster.changeNetwork(network -> network.cut(firstSide, secondSide));
+    cluster.waitForView(firstSide, ProcessCluster.TIMEOUT);
+    assertStored(
+        harness
+            .connectClient(harness.createClientOptions("site1-1"))
+            .publish(OutgoingMessage.of("track/17", "hold".getBytes(UTF_8)).withRetain()));
+    MeridelClient client =
+        harness.connectClient(
+            harness
+                .createClientOptions("site1-1," + nextServer)
+                .setFailoverTimeout(ProcessCluster.TIMEOUT));
+    // This answer follows the frontier for which the client asks when it connects.
+    client.captureToken().join();
+    cluster.pauseServers("site1-1");
+
+    CompletableFuture<PublishOutcome> release =
+        publishMessage(client, OutgoingMessage.createDeletion("track/17"), usesOutbox);
+    cluster.killServers("site1-1");
+
+    assertStored(release);
+    cluster.startServers("site1-1");
+    healAndAssertOrder(cluster, "");
+    assertThat(client.getRetainedState("track/17").messages()).isEmpty();
   }
 
   /** The first server stays up. If it has given its frontier, it delivers a copy of the release. */
@@ -77,7 +111,7 @@ class CrossSiteFailoverTest {
       if (losesOnlyAcknowledgement) {
         waitUntil("site1-1 has delivered the first copy", () -> firstServerPayloads.size() == 2);
       }
-      healAndAssertOrder(cluster);
+      healAndAssertOrder(cluster, "release");
     }
   }
 
@@ -89,7 +123,7 @@ class CrossSiteFailoverTest {
     assertStored(publishToTrack(connectProducer("site1-1", 1), "release"));
     assertStored(publishToTrack(connectProducer("site2-1", 2), "release"));
 
-    healAndAssertOrder(cluster);
+    healAndAssertOrder(cluster, "release");
   }
 
   private LocalCluster startSplitCluster() throws IOException {
@@ -117,12 +151,21 @@ class CrossSiteFailoverTest {
     assertThat(outcome.join()).isInstanceOf(PublishOutcome.Stored.class);
   }
 
-  private void healAndAssertOrder(LocalCluster cluster) throws IOException {
+  private static CompletableFuture<PublishOutcome> publishMessage(
+      MeridelClient client, OutgoingMessage message, boolean usesOutbox) {
+    return usesOutbox
+        ? client
+            .captureToken(message)
+            .thenCompose(token -> client.publish(message.withFirstToken(token)))
+        : client.publish(message);
+  }
+
+  private void healAndAssertOrder(LocalCluster cluster, String releasePayload) throws IOException {
     cluster.changeNetwork(network -> network.healAll());
     for (String server : cluster.getTopology().getServers()) {
       List<String> payloads = harness.collectPayloads(server, "track/17");
       waitUntil(server + " has delivered both messages", () -> payloads.size() >= 2);
-      assertThat(payloads).as(server).containsExactly("hold", "release");
+      assertThat(payloads).as(server).containsExactly("hold", releasePayload);
     }
   }
 }

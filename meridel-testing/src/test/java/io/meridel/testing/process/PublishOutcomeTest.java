@@ -68,7 +68,8 @@ class PublishOutcomeTest {
     changed.set(700, "other content");
     List<String> outcomes = publishRange("site1-2", changed, 0, 1500);
     assertThat(outcomes.subList(0, 700)).containsOnly("stored");
-    assertThat(outcomes.subList(700, 1500)).containsOnly("sequence_conflict");
+    assertThat(outcomes.get(700)).isEqualTo("sequence_conflict");
+    assertThat(outcomes.subList(701, 1500)).as("identical resends").containsOnly("unknown");
 
     publishWithVersion1("site1-2", payloads.subList(0, 2950));
     assertThat(publishRange("site1-3", payloads, 2800, 3000)).containsOnly("stored");
@@ -108,7 +109,7 @@ class PublishOutcomeTest {
     assertThat(publishAll(declaredNew, "yard", "hold 2", "release 2"))
         .containsOnly("sequence_conflict");
     assertThat(publishNamed("site2-2", "yard", 1, "hold 2", "release 2"))
-        .containsOnly("sequence_conflict");
+        .containsExactly("sequence_conflict", "unknown");
 
     assertThatThrownBy(() -> publishOverMqtt("site2-2", "yard", "hold 3"))
         .hasStackTraceContaining("DISCONNECT");

@@ -48,6 +48,22 @@ class RetainedLimitsTest {
     List<OutgoingMessage> outbox =
         List.of(createValue("plan", 200_000), OutgoingMessage.createDeletion("plan"));
     publishOutbox(outbox);
+    fillState();
+
+    publishOutbox(outbox);
+  }
+
+  @Test
+  void fullStateAcceptsAPossibleResendThatReplacesALargerValue() throws Exception {
+    harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
+    fillState();
+
+    publishOutbox(List.of(createValue("big/0", 2000), OutgoingMessage.createDeletion("big/1")));
+
+    assertThat(connectClient().getRetainedState("big/0", "big/1").messages()).hasSize(1);
+  }
+
+  private void fillState() {
     MeridelClient client = connectClient();
     int subjectCount = 0;
     for (int payloadBytes = 1 << 19; payloadBytes > 0; payloadBytes /= 2) {
@@ -55,8 +71,6 @@ class RetainedLimitsTest {
         subjectCount++;
       }
     }
-
-    publishOutbox(outbox);
   }
 
   private void publishOutbox(List<OutgoingMessage> outbox) {

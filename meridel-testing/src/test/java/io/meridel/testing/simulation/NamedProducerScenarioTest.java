@@ -42,6 +42,7 @@ class NamedProducerScenarioTest {
   private static final class Outcome implements Publisher.Listener {
     Publisher.@Nullable Stored stored;
     @Nullable RefusalReason refusal;
+    Frontier requiredReplacement = Frontier.EMPTY;
 
     @Override
     public void onStored(Publisher.Stored outcome) {
@@ -51,6 +52,11 @@ class NamedProducerScenarioTest {
     @Override
     public void onRefused(long firstSequence, RefusalReason reason) {
       refusal = reason;
+    }
+
+    @Override
+    public Frontier takeRequiredReplacement(long firstSequence) {
+      return requiredReplacement;
     }
 
     Frontier getToken() {
@@ -121,6 +127,33 @@ class NamedProducerScenarioTest {
         release);
     assertDeliveredCount(3);
     assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+  }
+
+  /** In a split it cannot prove to be new, so it would stay beside the value. */
+  @Test
+  void possibleResendThatFitsTheQuotaOnlyAsAReplacementIsRefusedInASplit() {
+    splitSites();
+    Outcome outcome = new Outcome();
+    outcome.requiredReplacement =
+        publishUndigested(north, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    SharedBuffer block =
+        RetainedBlocks.createEnvelope(
+            createBlock("hold", List.of(RetainedBlocks.MARKER)), RetainedBlocks.Context.EMPTY);
+
+    Objects.requireNonNull(north.getProcess())
+        .execute(
+            () ->
+                north
+                    .getNode()
+                    .openPublisher(NAME, outcome)
+                    .publishNamed(
+                        MessageDigests.computeRuns(NAME, 1, block),
+                        SendHistory.UNKNOWN,
+                        Frontier.EMPTY,
+                        block));
+    scenario.runFor(SECOND);
+
+    assertThat(outcome.refusal).isEqualTo(RefusalReason.RETAINED_QUOTA);
   }
 
   @Test

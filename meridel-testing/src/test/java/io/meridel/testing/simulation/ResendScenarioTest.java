@@ -251,6 +251,30 @@ class ResendScenarioTest {
   }
 
   @Test
+  void failoverFromAServerThatWasAddedInTheSplitWaits() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer member = sites.getServer("site1-1");
+    List<SimulatedServer> target = sites.simulation.getSite(2);
+    Runnable heal = sites.isolate(target);
+    SimulatedServer added = sites.simulation.addServer(member);
+    added.start();
+    sites.runFor(2 * SECOND);
+    SimulatedCommand.addServer(sites.simulation, member, added).await();
+    sites.publishAndWait(sites.simulation.addClient(added));
+    SimulatedClient client = sites.simulation.addClient(added);
+
+    SentMessage release = client.publish();
+    client.moveTo(target.getFirst());
+    sites.runFor(3 * SECOND);
+
+    assertThat(release.isHeld()).isTrue();
+    heal.run();
+    sites.waitForDelivery(release, target, 10 * SECOND);
+  }
+
+  @Test
   void firstServerAnswersABarrierWhileTwoOthersAreAbsent() {
     Scenario sites = new Scenario(2, 4);
     List<SimulatedServer> site = sites.simulation.getSite(1);
