@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ final class OutboundFlow {
 
   /** Mosquitto's default {@code max_inflight_messages}. It drops a QoS 2 message beyond that. */
   private static final int BRIDGE_MAX_QOS_2_COUNT = 20;
+
+  /** A client may withhold its next PUBREC until it has the previous PUBREL. */
+  private static final long MAX_RECEIPT_DELAY_MILLIS = 10;
 
   private static final int MAX_BLOCKED_COUNT = 16;
   private static final int MAX_BLOCKED_BYTES = 64 << 10;
@@ -72,6 +77,8 @@ final class OutboundFlow {
   private int activeQos2Count;
   private int stagedBytes;
   private boolean paused;
+  private @Nullable Exchange lastQos2Exchange;
+  private @Nullable Future<?> receiptTimer;
 
   /** The QoS 2 exchanges whose PUBREL this connection has not sent. */
   private int unreleasedCount;
@@ -189,6 +196,10 @@ final class OutboundFlow {
     while (sent && canWrite()) {
       sent = interrupted.isEmpty() ? !unsent.isEmpty() && trySend() : tryResend();
     }
+    // Behind a message that the client blocks, a write would only delay that of its PUBREC.
+    if (!staged.isEmpty() && !staged.getFirst().ready) {
+      recorder.startWriteIfIdle();
+    }
   }
 
   /** Handles PUBACK, PUBREC and PUBCOMP. */
@@ -222,13 +233,14 @@ final class OutboundFlow {
     } else if (first) {
       window.markReceived(exchange);
       activate(exchange);
-      recorder.runWhenStored(
+      recorder.runAfterNextWrite(
           () -> {
             unreleasedCount--;
             exchange.released = true;
             writer.writeReply(MqttMessageType.PUBREL, packetId);
             notifyIfDeferred();
           });
+      requestReceiptWrite();
     }
   }
 
@@ -239,6 +251,31 @@ final class OutboundFlow {
     reread.values().forEach(OutboundMessage::release);
     reread.clear();
     window.close();
+  }
+
+  /**
+   * A blocked message waits for the PUBRECs of all before it. A write for only the first of those
+   * would delay the write for the others.
+   */
+  private void requestReceiptWrite() {
+    if (!staged.isEmpty()
+        && staged.getFirst().ready
+        && lastQos2Exchange != null
+        && lastQos2Exchange.stage == Stage.PUBLISH) {
+      if (receiptTimer == null || receiptTimer.isDone()) {
+        receiptTimer =
+            writer
+                .getClient()
+                .getChannel()
+                .eventLoop()
+                .schedule(recorder::requestWrite, MAX_RECEIPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    } else {
+      if (receiptTimer != null) {
+        receiptTimer.cancel(false);
+      }
+      recorder.requestWrite();
+    }
   }
 
   private boolean canWrite() {
@@ -285,7 +322,7 @@ final class OutboundFlow {
           onUnblocked.run();
         };
     if (qos == 2) {
-      recorder.runWhenStored(markReady);
+      recorder.runAfterNextWrite(markReady);
     } else if (!next.ready) {
       recorder.runWhenConfirmed(Frontier.EMPTY, markReady);
     }
@@ -329,6 +366,7 @@ final class OutboundFlow {
     if (next.exchange != null) {
       activate(next.exchange);
       unreleasedCount += next.exchange.qos == 2 ? 1 : 0;
+      lastQos2Exchange = next.exchange.qos == 2 ? next.exchange : lastQos2Exchange;
     }
     writer.writePublish(next.packet, next.message);
   }

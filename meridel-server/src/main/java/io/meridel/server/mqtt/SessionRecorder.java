@@ -47,6 +47,10 @@ final class SessionRecorder {
   private @Nullable Runnable onFinished;
   private long storedVersion;
   private boolean writing;
+
+  /** Whether an action of {@code waitingActions} needs a write as soon as possible. */
+  private boolean writeRequested;
+
   private List<Runnable> unconfirmedActions = new ArrayList<>();
   private Frontier unconfirmedToken = Frontier.EMPTY;
   private Frontier confirmedFrontier = Frontier.EMPTY;
@@ -107,7 +111,7 @@ final class SessionRecorder {
 
   /** Returns the version that has all changes so far, or 0 while a write is pending. */
   long getStoredVersion() {
-    return writing || writeRefused ? 0 : storedVersion;
+    return writing || writeRefused || !waitingActions.isEmpty() ? 0 : storedVersion;
   }
 
   /**
@@ -115,14 +119,29 @@ final class SessionRecorder {
    * not persistent. Actions run in order, and never after a refused write.
    */
   void runWhenStored(Runnable action) {
+    runAfterNextWrite(action);
+    requestWrite();
+  }
+
+  /** The same, but it causes no write. */
+  void runAfterNextWrite(Runnable action) {
     if (!isPersistent()) {
       action.run();
     } else if (!writeRefused) {
       waitingActions.add(action);
-      if (!writing) {
-        writing = true;
-        Tasks.post(executor, this::write);
-      }
+    }
+  }
+
+  /** Writes for the waiting actions, after any write in flight. */
+  void requestWrite() {
+    writeRequested = !waitingActions.isEmpty();
+    startWriteIfIdle();
+  }
+
+  void startWriteIfIdle() {
+    if (!writing && !waitingActions.isEmpty()) {
+      writing = true;
+      Tasks.post(executor, this::write);
     }
   }
 
@@ -195,6 +214,7 @@ final class SessionRecorder {
     }
     List<Runnable> actions = waitingActions;
     waitingActions = new ArrayList<>();
+    writeRequested = false;
     SessionStatus writtenStatus = status;
     SessionContent content = listener.captureContent();
     callLease(
@@ -218,10 +238,10 @@ final class SessionRecorder {
       return;
     }
     storedVersion = version;
+    writing = false;
     actions.forEach(Runnable::run);
-    writing = !waitingActions.isEmpty();
-    if (writing) {
-      write();
+    if (writeRequested) {
+      startWriteIfIdle();
     }
   }
 

@@ -65,6 +65,32 @@ class MqttSubscribeTest {
   }
 
   @Test
+  void eachChangeOfQosInABacklogTakesOneSessionWrite() throws Exception {
+    RawMqttClient client = connect(createConnect("a").cleanSession(false));
+    client.subscribe("#", 2);
+    int pairCount = 60;
+    for (int count = 0; count < pairCount; count++) {
+      server.deliver("hold");
+      server.deliver(List.of(new Header("mqtt-qos", "0")), new byte[1], "release");
+    }
+    int recordCount = 0;
+    for (int count = 0; count < pairCount; count++) {
+      int packetId = client.receivePublish("hold").variableHeader().packetId();
+      // Any write for the following identifiers has begun once the ping is answered.
+      client.expectNoPacket();
+      recordCount = count == 0 ? server.queryNode(FakeNode::getSessionRecordCount) : recordCount;
+      client.send(createReply(PUBREC, packetId));
+      client.receiveReply(PUBREL, packetId);
+      client.receivePublish("release");
+      client.send(createReply(PUBCOMP, packetId));
+    }
+
+    // Reports of the cursor are records too.
+    assertThat(server.queryNode(FakeNode::getSessionRecordCount) - recordCount)
+        .isBetween(pairCount, pairCount * 3 / 2);
+  }
+
+  @Test
   void alternatingQosIsNeverRaised() throws Exception {
     RawMqttClient client = connect(createConnect("a").cleanSession(false));
     client.subscribe("#", 2);

@@ -104,6 +104,10 @@ public final class FakeNode {
     }
   }
 
+  public int getSessionRecordCount() {
+    return sessionEnvironment.recordCount;
+  }
+
   /** While paused, no write of a session and no token is confirmed. */
   public void setConfirmationsPaused(boolean paused) {
     sessionEnvironment.confirmationsPaused = paused;

@@ -27,6 +27,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
 
   final ClientSessions sessions;
   boolean confirmationsPaused;
+  int recordCount;
 
   /** If set, it gets the published records, which are then not delivered. */
   @Nullable Consumer<ControlRecord> recordInterceptor;
@@ -50,6 +51,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
 
   @Override
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
+    recordCount++;
     onStored.accept(Frontier.EMPTY);
     Objects.<Consumer<ControlRecord>>requireNonNullElse(recordInterceptor, sessions::apply)
         .accept(record);
