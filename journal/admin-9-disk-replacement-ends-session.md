@@ -12,6 +12,12 @@ reachable one has them and one has given them up for the quota. Without that exc
 
 A client that resumed with an expiry interval of 0 lost its pin at CONNECT. Its server now keeps the pin until the connection ends.
 
-**Cost.** A client that knows only the replaced server is refused until it starts clean or its session expires. A refusal takes a round trip in the site, or 0.1 s and one to all servers.
+Replacing every disk in turn still lost the session, with a go-ahead for each. Each server now asks two others which sessions they lack (`SessionCoverage`), and the last holder
+of one is neither audited nor retired, like that of a durable subscription. An answer lists about 1,500 sessions at most, so the check is partial if every server lacks more.
 
-**Test.** `AbsentSessionTest.wipedServerSendsTheClientToAHolder`.
+Copying the messages to the new server was rejected. Spill files are shared by filter and ordered by this server's deliveries, so files in another server's order
+would make other sessions skip messages.
+
+**Cost.** An absent client can delay the replacement of the last old disk until its session expires. A client that knows only the replaced server is refused until it starts clean or its session expires. A refusal takes a round trip in the site, or 0.1 s and one to all servers.
+
+**Test.** `AbsentSessionTest.wipedServerSendsTheClientToAHolder` and `lastHolderIsNotAuditedUntilItsClientHasCaughtUp`.

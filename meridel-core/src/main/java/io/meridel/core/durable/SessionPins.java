@@ -18,10 +18,13 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.SessionFrame.HistoryStatus;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the unacknowledged messages of persistent sessions beyond the history floor. Each server
@@ -45,6 +48,8 @@ public final class SessionPins implements SessionHistory {
   private final DurablePins pins;
   private final ClientSessions sessions;
   private final ArrayDeque<SessionKey> unsweptKeys = new ArrayDeque<>();
+  private final Set<SessionKey> missingKeys =
+      new TreeSet<>(Comparator.comparing(SessionKey::user).thenComparing(SessionKey::clientId));
   private Frontier sweepFrontier = Frontier.EMPTY;
   private long sweepIndex;
   private long sweepFloorIndex = -1;
@@ -103,6 +108,18 @@ public final class SessionPins implements SessionHistory {
   @Override
   public HistoryStatus getStatus(SessionKey key, long generation, Frontier cursor) {
     applyFilterChanges();
+    return computeStatus(key, generation, cursor);
+  }
+
+  /** A baseline can force the floor past the last sweep. */
+  @Override
+  public @Nullable Set<SessionKey> findMissingKeys() {
+    return pins.getFloor().isEmpty() || journal.getFirstIndex() <= getLimitIndex()
+        ? Collections.unmodifiableSet(missingKeys)
+        : null;
+  }
+
+  private HistoryStatus computeStatus(SessionKey key, long generation, Frontier cursor) {
     DurableCopy pin = pins.findCopyOrPin(formatName(key));
     if (streams.implies(cursor, pins.getFloor())) {
       return HistoryStatus.KEPT;
@@ -155,6 +172,7 @@ public final class SessionPins implements SessionHistory {
   private void startSweep() {
     sweepStartedAtMicros = context.getNow();
     sweepFloorIndex = journal.getFirstIndex();
+    missingKeys.retainAll(sessions.getKeys());
     List<DurableCopy> existing = pins.listSessionPins();
     existing.forEach(pin -> unsweptKeys.add(parseName(pin.name())));
     heapBytes = existing.stream().mapToLong(pin -> estimateHeapBytes(pin.filters())).sum();
@@ -187,6 +205,12 @@ public final class SessionPins implements SessionHistory {
     FilteredCopies.Member member = position == null ? null : pins.findFilteredCopy(name);
     if (position != null && member != null) {
       member.removedFiltersEnd = position.removed().end();
+    }
+    if (position != null
+        && computeStatus(key, position.generation(), position.cursor()) == HistoryStatus.MISSING) {
+      missingKeys.add(key);
+    } else {
+      missingKeys.remove(key);
     }
   }
 

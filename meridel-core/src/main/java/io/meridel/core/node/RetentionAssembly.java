@@ -88,7 +88,12 @@ public final class RetentionAssembly {
             context,
             parts.links,
             contents,
-            leaving -> parts.administration.durableSubscriptions.describeSoleCopy(leaving));
+            leaving ->
+                parts
+                    .administration
+                    .durableSubscriptions
+                    .describeSoleCopy(leaving)
+                    .or(() -> parts.sessions.describeSoleSession(leaving)));
     custodyAudit =
         new CustodyAudit(context, parts.links, parts.streams, parts.custody, contents, coverage);
     rangeFetcher =

@@ -9,6 +9,7 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.peer.SessionFrame;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -37,6 +38,7 @@ public final class ClientSessions implements SessionStore {
   private final MergeBarrier mergeBarrier;
   private final Wills wills;
   private final HolderQueries holderQueries;
+  private final SessionCoverage coverage;
   private final LocalLeases leases;
   private final SessionExpiry expiry;
 
@@ -69,6 +71,7 @@ public final class ClientSessions implements SessionStore {
     mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
     wills = new Wills(context, environment, writer);
     holderQueries = new HolderQueries(context, roster, environment, this::getHistory);
+    coverage = new SessionCoverage(context, roster, environment, this);
     leases =
         new LocalLeases(
             context,
@@ -134,6 +137,11 @@ public final class ClientSessions implements SessionStore {
     List<SessionKey> keys = List.copyOf(changedKeys);
     changedKeys.clear();
     return keys;
+  }
+
+  /** Returns why a session needs this disk if {@code leavingServers} are gone, or nothing. */
+  public Optional<String> describeSoleSession(List<Long> leavingServers) {
+    return coverage.describeSoleSession(leavingServers);
   }
 
   /** Returns whether a connection here may have resumed the session only to end with it. */
@@ -240,6 +248,8 @@ public final class ClientSessions implements SessionStore {
       case SessionFrame.PresenceAnswer answer -> mergeBarrier.onAnswer(senderSite, answer);
       case SessionFrame.HistoryQuery query -> reply.accept(holderQueries.createAnswer(query));
       case SessionFrame.HistoryAnswer answer -> holderQueries.onAnswer(answer);
+      case SessionFrame.MissingSessionsQuery query -> coverage.onQuery(query, reply);
+      case SessionFrame.MissingSessionsAnswer answer -> coverage.onAnswer(answer);
     }
   }
 
@@ -260,6 +270,7 @@ public final class ClientSessions implements SessionStore {
     }
     rounds.tick();
     holderQueries.tick();
+    coverage.tick();
     leases.tick();
     if (environment.findSendBlockReason() == RefusalReason.CATCHING_UP) {
       return;

@@ -3,12 +3,22 @@ package io.meridel.core.session;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.SessionFrame.HistoryStatus;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that this server keeps for stored sessions. By default none is ever trimmed. */
 public interface SessionHistory {
   /** {@code generation} and {@code cursor} are those of a {@link ReadPosition}. */
   default HistoryStatus getStatus(SessionKey key, long generation, Frontier cursor) {
     return HistoryStatus.KEPT;
+  }
+
+  /**
+   * Returns the sessions that are {@link HistoryStatus#MISSING}, in the same order at all servers,
+   * or null while they are unknown.
+   */
+  default @Nullable Set<SessionKey> findMissingKeys() {
+    return Set.of();
   }
 
   /**

@@ -4,6 +4,7 @@ import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.devcluster.ClusterSpec;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -130,11 +132,7 @@ class AbsentSessionTest {
   void wipedServerSendsTheClientToAHolder() throws IOException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
-    cluster.killServers("site1-2");
-    Path directory = Path.of(cluster.describeServer("site1-2").dataDir());
-    Files.move(directory, directory.resolveSibling("wiped"));
-    cluster.startServers("site1-2");
-    cluster.waitForView("site1", TIMEOUT);
+    replaceDisk("site1-2");
 
     try (SessionClient refused = connect("site1-2", "board", 0)) {
       assertThat(refused.connectAck.connectReturnCode())
@@ -144,6 +142,28 @@ class AbsentSessionTest {
     // An expiry interval of 0 ends the session only with this connection.
     try (SessionClient board = connect("site1-1", "board", 0)) {
       assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  @Test
+  void lastHolderIsNotAuditedUntilItsClientHasCaughtUp() throws IOException, InterruptedException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    for (String server : List.of("site1-2", "site1-3")) {
+      ProcessCluster.waitUntil(server + " is audited", () -> isAudited(server));
+      replaceDisk(server);
+    }
+    ProcessCluster.waitUntil(
+        "the new disks are audited", () -> isAudited("site1-2") && isAudited("site1-3"));
+
+    for (int count = 0; count < 40; count++) {
+      assertThat(isAudited("site1-1")).as("the last holder is audited").isFalse();
+      Thread.sleep(100);
+    }
+    try (SessionClient board = connect("site1-1", "board")) {
+      board.enableAcknowledgements();
+      board.receivePayloads("hold");
+      ProcessCluster.waitUntil("the last holder is audited", () -> isAudited("site1-1"));
     }
   }
 
@@ -180,6 +200,19 @@ class AbsentSessionTest {
       }
       client.close();
     }
+  }
+
+  private void replaceDisk(String server) throws IOException {
+    cluster.killServers(server);
+    Path directory = Path.of(cluster.describeServer(server).dataDir());
+    Files.move(directory, directory.resolveSibling("wiped-" + server));
+    cluster.startServers(server);
+    cluster.waitForView("site1", TIMEOUT);
+  }
+
+  private boolean isAudited(String server) {
+    JsonNode log = cluster.fetchStatus(server).path("log");
+    return log.path("custodyAudited").asBoolean() && log.path("underReplicatedBytes").asLong() == 0;
   }
 
   private static OutgoingMessage createMessage(String subject, String text) {

@@ -4,7 +4,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
-/** A query or an answer by which a server decides whether it admits a client. */
+/** A query or an answer about the client sessions of another server. */
 public sealed interface SessionFrame extends RoutedMessage {
   /**
    * Asks whether a client has been at the receiver's site since the two sites shared a view.
@@ -37,6 +37,17 @@ public sealed interface SessionFrame extends RoutedMessage {
   /** Answers a {@link HistoryQuery} for {@code server}. */
   @Tag(176)
   record HistoryAnswer(long queryId, long server, HistoryStatus status) implements SessionFrame {}
+
+  /** Asks for the sessions whose messages the receiver lacks, if it has {@code delivered}. */
+  @Tag(177)
+  record MissingSessionsQuery(Frontier delivered) implements SessionFrame {}
+
+  /** Answers a {@link MissingSessionsQuery} with the first of those sessions, by user and name. */
+  @Tag(178)
+  record MissingSessionsAnswer(long server, List<SessionName> sessions) implements SessionFrame {}
+
+  /** Identifies a session. */
+  record SessionName(String user, String clientId) {}
 
   /** Whether a server has the unacknowledged messages of a session. */
   enum HistoryStatus {

@@ -1,0 +1,161 @@
+package io.meridel.core.session;
+
+import io.meridel.core.roster.Roster;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.peer.SessionFrame;
+import io.meridel.wire.peer.SessionFrame.MissingSessionsAnswer;
+import io.meridel.wire.peer.SessionFrame.MissingSessionsQuery;
+import io.meridel.wire.peer.SessionFrame.SessionName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Finds a session whose unacknowledged messages only this server has, since the others began after
+ * its cursor. This disk must then be neither replaced nor retired.
+ */
+final class SessionCoverage {
+  private static final int MAX_ANSWER_CHARACTERS = 64 << 10;
+  private static final int NAME_OVERHEAD_CHARACTERS = 8;
+
+  /** So many servers are asked in each round beside those that lack nothing. */
+  private static final int CANDIDATES_PER_ROUND = 4;
+
+  private static final int MIN_COMPLETE_COUNT = 2;
+
+  /** {@code soleKeys} are the sessions that its server lacks and this one has. */
+  private record Answer(Set<SessionKey> soleKeys, long receivedAtMicros) {}
+
+  private final Context context;
+  private final Roster roster;
+  private final SessionEnvironment environment;
+  private final ClientSessions sessions;
+  private final Map<Long, Answer> answersByServer = new LinkedHashMap<>();
+
+  /** What was delivered a round ago, which a server that keeps up has by now. */
+  private Frontier previousDelivered = Frontier.EMPTY;
+
+  private long queriedAtMicros;
+  private int rotation;
+
+  SessionCoverage(
+      Context context, Roster roster, SessionEnvironment environment, ClientSessions sessions) {
+    this.context = context;
+    this.roster = roster;
+    this.environment = environment;
+    this.sessions = sessions;
+  }
+
+  /** Returns why a session needs this disk if {@code leavingServers} are gone, or nothing. */
+  Optional<String> describeSoleSession(List<Long> leavingServers) {
+    if (!sessions.hasReadPositions()) {
+      return Optional.empty();
+    }
+    List<Set<SessionKey>> sets =
+        answersByServer.entrySet().stream()
+            .filter(entry -> !leavingServers.contains(entry.getKey()))
+            .map(entry -> entry.getValue().soleKeys)
+            .toList();
+    if (sets.isEmpty()) {
+      return Optional.of("no other server has confirmed that it has the messages of the sessions");
+    }
+    return sets.getFirst().stream()
+        .filter(key -> sets.stream().allMatch(keys -> keys.contains(key)))
+        .findFirst()
+        .map(
+            key ->
+                "no other available server has the unacknowledged messages of the MQTT session "
+                    + key.clientId()
+                    + "; let its client catch up, or discard it with Clean Start");
+  }
+
+  void onQuery(MissingSessionsQuery query, Consumer<SessionFrame> reply) {
+    RefusalReason reason = environment.findSendBlockReason();
+    Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
+    if (missing == null
+        || reason == RefusalReason.CATCHING_UP
+        || reason == RefusalReason.DRAINING
+        || !environment.hasDurablyDelivered(query.delivered())) {
+      return;
+    }
+    List<SessionName> names = new ArrayList<>();
+    long characterCount = 0;
+    for (SessionKey key : missing) {
+      if (characterCount > MAX_ANSWER_CHARACTERS) {
+        break;
+      }
+      names.add(new SessionName(key.user(), key.clientId()));
+      characterCount += key.user().length() + key.clientId().length() + NAME_OVERHEAD_CHARACTERS;
+    }
+    reply.accept(new MissingSessionsAnswer(context.getSelfId(), names));
+  }
+
+  void onAnswer(MissingSessionsAnswer answer) {
+    Set<SessionKey> soleKeys = new LinkedHashSet<>();
+    for (SessionName name : answer.sessions()) {
+      SessionKey key = new SessionKey(name.user(), name.clientId());
+      ReadPosition position = sessions.findReadPosition(key);
+      if (position != null && sessions.getHolderQueries().isHolder(key, position)) {
+        soleKeys.add(key);
+      }
+    }
+    answersByServer.put(answer.server(), new Answer(soleKeys, context.getNow()));
+  }
+
+  void tick() {
+    answersByServer
+        .entrySet()
+        .removeIf(
+            entry ->
+                !isCandidate(entry.getKey())
+                    || context.getAge(entry.getValue().receivedAtMicros)
+                        > Timing.REQUEST_TIMEOUT_MICROS);
+    if (!sessions.hasReadPositions()
+        || context.getAge(queriedAtMicros) < Timing.REFRESH_INTERVAL_MICROS) {
+      return;
+    }
+    queriedAtMicros = context.getNow();
+    MissingSessionsQuery query = new MissingSessionsQuery(previousDelivered);
+    previousDelivered = environment.getDelivered();
+    selectServers().forEach(server -> environment.sendToServer(server, query));
+  }
+
+  /**
+   * Keeps asking two servers that lack nothing, and takes the others in turn until it has those.
+   */
+  private List<Long> selectServers() {
+    List<Long> selected = new ArrayList<>();
+    answersByServer.forEach(
+        (server, answer) -> {
+          if (answer.soleKeys.isEmpty()) {
+            selected.add(server);
+          }
+        });
+    if (selected.size() >= MIN_COMPLETE_COUNT) {
+      return selected.subList(0, MIN_COMPLETE_COUNT);
+    }
+    Set<Long> ranked = new LinkedHashSet<>(roster.getSiteMembers(context.getSelf().site()));
+    ranked.addAll(roster.getMembers());
+    List<Long> candidates = new ArrayList<>(ranked);
+    candidates.removeIf(server -> !isCandidate(server) || selected.contains(server));
+    Collections.rotate(candidates, -rotation);
+    rotation = (rotation + CANDIDATES_PER_ROUND) % Math.max(1, candidates.size());
+    selected.addAll(candidates.subList(0, Math.min(candidates.size(), CANDIDATES_PER_ROUND)));
+    return selected;
+  }
+
+  private boolean isCandidate(long server) {
+    return server != context.getSelfId()
+        && roster.contains(server)
+        && environment.isConnected(server);
+  }
+}
