@@ -1,7 +1,6 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
-import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
@@ -41,6 +40,10 @@ public final class ClientSubscription implements AutoCloseable {
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
   private final AtomicInteger queuedEventCount = new AtomicInteger();
   private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
+
+  /** False while {@link #acknowledgedCursor} is a start that the app has given. */
+  private volatile boolean acknowledged;
+
   private volatile ServerFrame.@Nullable DurableAttached attachment;
   private volatile long id;
   private volatile boolean closed;
@@ -97,12 +100,14 @@ public final class ClientSubscription implements AutoCloseable {
     // A join would grow forever, and an earlier cursor in place of a later one only repeats
     // messages.
     acknowledgedCursor = frontier;
-    DurableIdentity identity = Objects.requireNonNull(attachment).identity();
+    acknowledged = true;
+    ServerFrame.DurableAttached attached = Objects.requireNonNull(attachment);
     return Request.sendWithoutResult(
         table,
         threads,
         requestId ->
-            new ClientFrame.AcknowledgeDurable(requestId, durableName, identity, frontier));
+            new ClientFrame.AcknowledgeDurable(
+                requestId, durableName, attached.identity(), attached.filtersHash(), frontier));
   }
 
   /** Ends the subscription. A callback that is running completes. A durable cursor stays. */
@@ -279,7 +284,7 @@ public final class ClientSubscription implements AutoCloseable {
       return attached == null
           ? request
           : new ClientFrame.ResumeDurable(
-              request, attached.identity(), attached.attachmentNumber());
+              request, attached.identity(), attached.attachmentNumber(), acknowledged);
     }
 
     @Override
@@ -333,6 +338,7 @@ public final class ClientSubscription implements AutoCloseable {
       if (started.isDone()) {
         return;
       }
+      acknowledged = start != ClientFrame.StartPosition.AFTER_CURSOR;
       start = ClientFrame.StartPosition.AFTER_CURSOR;
       receivedCursor = cursor;
       acknowledgedCursor = cursor;

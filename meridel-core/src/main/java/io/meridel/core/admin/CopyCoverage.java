@@ -3,6 +3,7 @@ package io.meridel.core.admin;
 import static io.meridel.core.durable.DurablePins.formatPinName;
 
 import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
@@ -16,6 +17,7 @@ import io.meridel.wire.peer.CatchUpState;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +32,15 @@ final class CopyCoverage {
   private final Context context;
   private final StreamTable streams;
   private final DurablePins pins;
+  private final LogSpace space;
   private final SharedCopies shared;
   private final CopyPlacement placement;
   private final DurableSubscriptions.Peers peers;
   private final ArrayDeque<String> uncheckedNames = new ArrayDeque<>();
+
+  /** The incarnations that last answered that their copies are complete, by name and server. */
+  private final Map<String, Map<Long, Long>> confirmationsByName = new HashMap<>();
+
   private long gapsCheckedAtMicros;
   private long handedOverAtMicros;
   private long handOverCount;
@@ -42,12 +49,14 @@ final class CopyCoverage {
       Context context,
       StreamTable streams,
       DurablePins pins,
+      LogSpace space,
       SharedCopies shared,
       CopyPlacement placement,
       DurableSubscriptions.Peers peers) {
     this.context = context;
     this.streams = streams;
     this.pins = pins;
+    this.space = space;
     this.shared = shared;
     this.placement = placement;
     this.peers = peers;
@@ -58,6 +67,7 @@ final class CopyCoverage {
     if (uncheckedNames.isEmpty()
         && context.getAge(gapsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
       gapsCheckedAtMicros = context.getNow();
+      confirmationsByName.keySet().removeIf(name -> pins.findCopy(name) == null);
       pins.listCopies().forEach(copy -> uncheckedNames.add(copy.name()));
     }
     for (int count = Math.min(uncheckedNames.size(), MAX_GAP_CHECKS_PER_TICK); count > 0; count--) {
@@ -71,7 +81,52 @@ final class CopyCoverage {
       if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
         listener.accept(copy.name());
       }
+      requestConfirmations(copy);
     }
+  }
+
+  /** Returns whether another server may rely on {@code local}. */
+  boolean isConfirmable(DurableCopy local) {
+    return pins.isComplete(local)
+        && peers.links().getState(context.getSelfId()).catchUp() != CatchUpState.PENDING;
+  }
+
+  void onAnswer(Peer sender, SubscriptionFrame.CursorAnswer answer) {
+    Map<Long, Long> confirmations = confirmationsByName.get(answer.name());
+    if (confirmations != null && answer.complete()) {
+      confirmations.put(sender.getId(), sender.getIncarnation());
+    } else if (confirmations != null) {
+      confirmations.remove(sender.getId());
+    }
+  }
+
+  private void requestConfirmations(DurableCopy copy) {
+    List<Long> holders =
+        placement.listCompleteHolders(copy).stream().filter(this::mayLackRecordsOf).toList();
+    if (holders.isEmpty()) {
+      confirmationsByName.remove(copy.name());
+      return;
+    }
+    confirmationsByName.computeIfAbsent(copy.name(), _ -> new HashMap<>());
+    for (long holder : holders) {
+      Peer peer =
+          peers.isInView(holder) ? peers.links().require(holder) : peers.links().find(holder);
+      if (peer != null && peer.isLive()) {
+        peer.send(new SubscriptionFrame.CursorQuery(Ids.NONE, copy, false));
+      }
+    }
+  }
+
+  /** A server that is full or behind does not deliver the record of a copy's gap. */
+  private boolean mayLackRecordsOf(long server) {
+    return !space.hasFreeSpace() || !peers.isInView(server);
+  }
+
+  private boolean isConfirmed(String name, long server) {
+    Peer peer = peers.links().find(server);
+    Long incarnation = confirmationsByName.getOrDefault(name, Map.of()).get(server);
+    return !mayLackRecordsOf(server)
+        || (peer != null && incarnation != null && incarnation == peer.getIncarnation());
   }
 
   /** Returns a frontier up to which {@code copy} matches nothing after its cursor. */
@@ -147,7 +202,10 @@ final class CopyCoverage {
             copy ->
                 placement.listCompleteHolders(copy).stream()
                         .noneMatch(
-                            server -> !leavingServers.contains(server) && isAvailable(server))
+                            server ->
+                                !leavingServers.contains(server)
+                                    && isAvailable(server)
+                                    && isConfirmed(copy.name(), server))
                     && pins.isComplete(copy));
   }
 

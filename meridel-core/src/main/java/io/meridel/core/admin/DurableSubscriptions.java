@@ -89,10 +89,14 @@ public final class DurableSubscriptions {
    * What a client repeats when it attaches again.
    *
    * @param attachmentNumber decides which of two clients is the newer. It comes from a wall clock.
+   * @param acknowledged whether the start of the request is an acknowledged cursor
    */
-  public record Resumption(DurableIdentity identity, long attachmentNumber) {}
+  public record Resumption(DurableIdentity identity, long attachmentNumber, boolean acknowledged) {}
 
-  private record Attached(Attachment attachment, long number, Subscription.Start start) {}
+  /** What an acknowledgement is for. Both sides of a split can give one identity other filters. */
+  public record Target(DurableIdentity identity, long filtersHash) {}
+
+  private record Attached(Attachment attachment, long number, Frontier acknowledgedCursor) {}
 
   /**
    * What a client attaches with.
@@ -113,6 +117,14 @@ public final class DurableSubscriptions {
       boolean mayResume) {
     @Nullable DurableIdentity getIdentity() {
       return resumption == null ? null : resumption.identity();
+    }
+
+    Frontier getAcknowledgedCursor() {
+      return resumption != null
+              && resumption.acknowledged()
+              && start instanceof Subscription.Start.After after
+          ? after.cursor()
+          : Frontier.EMPTY;
     }
 
     /** A first attachment. */
@@ -205,6 +217,7 @@ public final class DurableSubscriptions {
   private final Set<String> confirmedNames = new HashSet<>();
 
   private Predicate<String> isOwnerRemoved = _ -> false;
+  private Predicate<String> isOwnerRemovedInLog = _ -> false;
   private long queriedAtMicros;
 
   public DurableSubscriptions(
@@ -228,7 +241,7 @@ public final class DurableSubscriptions {
     this.rescues = new CopyRescues(context, placement);
     this.deletionWaits = new DeletionWaits(context, journal, syncQueue, tombstones, peers);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
-    this.coverage = new CopyCoverage(context, streams, pins, shared, placement, peers);
+    this.coverage = new CopyCoverage(context, streams, pins, space, shared, placement, peers);
   }
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
@@ -281,7 +294,7 @@ public final class DurableSubscriptions {
       throw conflict;
     }
     endAttachment(name, conflict);
-    attachmentsByName.put(name, new Attached(attachment, number, request.start()));
+    attachmentsByName.put(name, new Attached(attachment, number, request.getAcknowledgedCursor()));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor) {
@@ -289,7 +302,12 @@ public final class DurableSubscriptions {
     } else {
       exchange.fetchCursors(name, confirm);
     }
-    return new Resumption(copy.getIdentity(), number);
+    return new Resumption(copy.getIdentity(), number, false);
+  }
+
+  /** Takes the filters of a {@link Request} or a copy, which are sorted. */
+  public static long hashFilters(List<String> filters) {
+    return Ids.hashName(String.join("\0", filters));
   }
 
   /** See {@link DurablePins#openReader}. */
@@ -308,21 +326,35 @@ public final class DurableSubscriptions {
    * Joins {@code cursor} into the subscription's cursor. {@code onDurable} runs once that is stored
    * here, and at another copy's server if one is reachable.
    *
-   * @param identity null if the client is not attached and knows no identities
+   * @param target null if the client is not attached and knows no identities
    */
   public void acknowledge(
-      String name,
-      Caller caller,
-      @Nullable DurableIdentity identity,
-      Frontier cursor,
-      Runnable onDurable) {
-    List<DurableCopy> known = listKnownCopies(name, caller, identity);
+      String name, Caller caller, @Nullable Target target, Frontier cursor, Runnable onDurable) {
+    List<DurableCopy> known =
+        listKnownCopies(name, caller, target == null ? null : target.identity());
     if (known.isEmpty()) {
       checkReady(name);
       throw createNotFound(name);
     }
-    if (identity == null && tombstones.isNameReused(known.getFirst())) {
+    if (target == null && tombstones.isNameReused(known.getFirst())) {
       throw createRecreatedError(name);
+    }
+    List<DurableCopy> matching =
+        known.stream()
+            .filter(
+                copy ->
+                    target == null
+                        || copy.filters().isEmpty()
+                        || hashFilters(copy.filters()) == target.filtersHash())
+            .toList();
+    if (matching.isEmpty()) {
+      throw AdminException.createConflict(
+          formatPinName(name)
+              + " has the filters "
+              + known.getFirst().filters()
+              + " at server "
+              + context.getSelf().name()
+              + ", and the acknowledgement is for others");
     }
     if (!canAcknowledge(cursor)) {
       throw new AdminException(
@@ -333,7 +365,7 @@ public final class DurableSubscriptions {
               + context.getSelf().name()
               + " has not heard of");
     }
-    DurableCopy copy = requireLocalCopy(known);
+    DurableCopy copy = requireLocalCopy(matching);
     DurableCopy advanced =
         copy.withCursor(compactCursor(copy.cursor().join(cursor)), selectOrigin(copy, cursor));
     if (unloggedNames.remove(name) || !advanced.equals(copy)) {
@@ -422,10 +454,15 @@ public final class DurableSubscriptions {
 
   /**
    * Deletes this server's copies whose owners {@code isRemoved} accepts, and takes over none of
-   * theirs. Each server decides for its own copies, since a new user may be known to only some.
+   * theirs. Each server decides for its own copies, since a new user may be known to only some. A
+   * removal that {@code isRemovedInLog} accepts holds at all servers, so it ends their copies too.
    */
-  public void deleteRemovedOwners(Predicate<String> isRemoved) {
+  public void deleteRemovedOwners(Predicate<String> isRemoved, Predicate<String> isRemovedInLog) {
     isOwnerRemoved = isRemoved;
+    isOwnerRemovedInLog = isRemovedInLog;
+    shared.streamCopies().forEach(this::markIfOwnerRemoved);
+    // An owner who was unknown may exist now.
+    shared.getNames().stream().filter(placement::needsCopy).forEach(orphanedNames::add);
     Map<String, Boolean> removedByOwner = new HashMap<>();
     pins.listCopies().stream()
         .filter(copy -> removedByOwner.computeIfAbsent(copy.owner(), isRemoved::test))
@@ -620,6 +657,7 @@ public final class DurableSubscriptions {
                 : streams.expand(cursor),
             deleted,
             stores,
+            local != null && local.isSameSubscription(queried) && coverage.isConfirmable(local),
             tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
             limits.findLimit(queried).stream().toList());
     if (follows) {
@@ -638,6 +676,7 @@ public final class DurableSubscriptions {
   void onAnswer(Peer sender, SubscriptionFrame.CursorAnswer answer) {
     findLocalCopy(answer.name(), List.of(answer.id()))
         .ifPresent(local -> applyAnswer(local, answer));
+    coverage.onAnswer(sender, answer);
     exchange.onAnswer(sender.getId(), answer);
   }
 
@@ -768,14 +807,27 @@ public final class DurableSubscriptions {
     if (tombstones.isDeleted(copy)) {
       shared.markDeleted(copy.id());
     }
+    markIfOwnerRemoved(copy);
     noteIfOrphaned(copy);
     followCopy(copy);
     DurableCopy local = pins.findCopy(copy.name());
     if (local != null && local.filters().isEmpty()) {
       unfilteredNames.add(copy.name());
     }
+    if (local != null && !complete && copy.server() != context.getSelfId()) {
+      // This copy's progress closes the other's gap, if nothing in it matches.
+      pins.scanToHead();
+      replicator.markProgressProvisional();
+    }
     if (local != null && !local.isAcknowledged()) {
       unacknowledgedNames.add(copy.name());
+    }
+  }
+
+  private void markIfOwnerRemoved(DurableCopy copy) {
+    if (!shared.isDeleted(copy.id()) && isOwnerRemovedInLog.test(copy.owner())) {
+      shared.markDeleted(copy.id());
+      noteIfOrphaned(copy);
     }
   }
 
@@ -1179,9 +1231,8 @@ public final class DurableSubscriptions {
   private void onLimitExceeded(DurableCopy copy) {
     Attached attached = attachmentsByName.get(copy.name());
     if (attached != null) {
-      if (attached.start() instanceof Subscription.Start.After(Frontier cursor)
-          && canAcknowledge(cursor)
-          && !streams.implies(copy.cursor(), cursor)) {
+      Frontier cursor = attached.acknowledgedCursor();
+      if (canAcknowledge(cursor) && !streams.implies(copy.cursor(), cursor)) {
         followCursor(copy, cursor);
       } else {
         endAtLimit(copy);

@@ -70,6 +70,11 @@ public final class CopyReplicator {
     advancedNames.add(name);
   }
 
+  /** Publishes the progress when the scan next rests, even if the log does not grow. */
+  public void markProgressProvisional() {
+    progressProvisional = true;
+  }
+
   /** Publishes a deletion or a limit, before any later change of a copy. */
   public void publishCommand(ControlRecord command) {
     dueCommands.add(command);

@@ -304,6 +304,11 @@ public final class DurablePins implements HistoryPins {
     return events;
   }
 
+  /** Lets the scan pass all that is delivered now, without waiting for the log to grow. */
+  public void scanToHead() {
+    dueIndex = journal.getDurableEnd();
+  }
+
   public void completeRecovery() {
     dueIndex = journal.getDurableEnd();
     scanLimitIndex = dueIndex;
@@ -403,7 +408,20 @@ public final class DurablePins implements HistoryPins {
   private void detectForcedFloor() {
     if (journal.getFirstIndex() > getFilteredIndex()) {
       scanner.invalidateFrom(0);
+      List.copyOf(filteredCopies.getMembers()).forEach(this::dropChunksAfterGap);
       store.recordGap(journal.getFirstIndex(), getFloor());
+    }
+  }
+
+  /** Keeps the matches that a copy's gap covers contiguous, before a second gap joins it. */
+  private void dropChunksAfterGap(Member member) {
+    JournalRecord.DurableStored stored = member.stored;
+    if (!locator.streams().implies(member.getCopy().cursor(), stored.gap())) {
+      JournalRecord.DurableStored changed =
+          new JournalRecord.DurableStored(
+              stored.copy(), stored.minIndex(), store.sealChunks(), stored.gap());
+      replayCopy(changed);
+      journal.append(changed);
     }
   }
 

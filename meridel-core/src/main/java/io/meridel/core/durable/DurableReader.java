@@ -31,12 +31,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableReader implements Subscription {
   /** An event that the cursor may cover, with the batch of its messages. */
-  private sealed interface Candidate {}
+  private sealed interface Candidate {
+    Frontier getPosition();
+  }
 
   private record MessageCandidate(SourceBatch source, long sequence, MessageId id)
-      implements Candidate {}
+      implements Candidate {
+    @Override
+    public Frontier getPosition() {
+      return Frontier.of(source.batch().header().stream(), sequence);
+    }
+  }
 
-  private record LossCandidate(SpillEntry.Loss loss) implements Candidate {}
+  private record LossCandidate(SpillEntry.Loss loss) implements Candidate {
+    @Override
+    public Frontier getPosition() {
+      return loss.position();
+    }
+  }
 
   private final DurablePins pins;
   private final SpillStore store;
@@ -55,6 +67,10 @@ final class DurableReader implements Subscription {
   private @Nullable Subscription journalReader;
 
   private Frontier cursor;
+
+  /** Set while the candidates may follow missing messages. It covers those that do not. */
+  private @Nullable Frontier gap;
+
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
   private @Nullable Messages polledMessages;
@@ -104,8 +120,11 @@ final class DurableReader implements Subscription {
           return event;
         }
       } else if (!openNextSource()) {
-        closed = true;
-        return redirect.test(cursor) ? null : trimmed;
+        boolean redirected = redirect.test(cursor);
+        if (redirected || !loadChunkBeforeGap()) {
+          closed = true;
+          return redirected ? null : trimmed;
+        }
       }
     }
     return null;
@@ -175,6 +194,7 @@ final class DurableReader implements Subscription {
       return false;
     }
     Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
+    gap = null;
     if (chunk.isPresent()) {
       loadChunk(member, chunk.get());
       return true;
@@ -193,6 +213,21 @@ final class DurableReader implements Subscription {
       reader.allowTrimming();
     }
     return reader;
+  }
+
+  /** No server has all messages, so the app gets those that precede the gap before its error. */
+  private boolean loadChunkBeforeGap() {
+    Member member = pins.findFilteredCopy(name);
+    if (unreadable
+        || member == null
+        || member.isSessionPin()
+        || !store.isCompleteExceptGap(member, cursor)) {
+      return false;
+    }
+    Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
+    gap = member.stored.gap();
+    chunk.ifPresent(next -> loadChunk(member, next));
+    return chunk.isPresent();
   }
 
   private void loadChunk(Member member, SpillChunk chunk) {
@@ -242,6 +277,11 @@ final class DurableReader implements Subscription {
    * of it.
    */
   private @Nullable Event takeCandidate() {
+    if (gap != null && !streams.implies(gap, candidates.element().getPosition())) {
+      candidates.clear();
+      unreadable = true;
+      return null;
+    }
     return switch (candidates.remove()) {
       case LossCandidate(SpillEntry.Loss loss) -> takeLoss(loss);
       case MessageCandidate(SourceBatch source, long sequence, MessageId id) ->

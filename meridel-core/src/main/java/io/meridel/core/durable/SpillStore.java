@@ -92,6 +92,12 @@ final class SpillStore {
     return nextChunkId;
   }
 
+  /** Returns the id of the next chunk. No earlier one is extended. */
+  long sealChunks() {
+    firstSharedChunkId = nextChunkId;
+    return nextChunkId;
+  }
+
   long allocateChunkId() {
     return nextChunkId++;
   }
@@ -170,8 +176,14 @@ final class SpillStore {
    * scan index.
    */
   boolean isCompleteAfter(Member member, Frontier cursor) {
+    return isCompleteExceptGap(member, cursor) && streams.implies(cursor, member.stored.gap());
+  }
+
+  /**
+   * Like {@link #isCompleteAfter}, but matches may be missing after the last that the gap covers.
+   */
+  boolean isCompleteExceptGap(Member member, Frontier cursor) {
     return unreadBoundsByFileId.values().stream().allMatch(bound -> streams.implies(cursor, bound))
-        && streams.implies(cursor, member.stored.gap())
         && streams.implies(cursor, member.getCopy().cursor());
   }
 

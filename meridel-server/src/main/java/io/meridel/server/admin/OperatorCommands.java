@@ -88,7 +88,9 @@ public final class OperatorCommands {
                   loop.getNode()
                       .getAdministration()
                       .durableSubscriptions
-                      .deleteRemovedOwners(isRemoved);
+                      .deleteRemovedOwners(
+                          isRemoved,
+                          owner -> !owner.isEmpty() && authenticator.isOwnerRemoved(owner, false));
                   loop.getNode().getSessions().endSessionsOfRemovedUsers(isRemoved);
                 });
     authenticator.addListener(deletion);

@@ -3,11 +3,13 @@ package io.meridel.server.session;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.DurableSubscriptions.Attachment;
+import io.meridel.core.admin.DurableSubscriptions.Target;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +24,12 @@ final class DurableRequests {
     void onAttached(DurableSubscriptions.Resumption resumption, Frontier cursor, boolean afterGap);
   }
 
-  private record Attached(Attachment attachment, DurableSubscriptions.Resumption resumption) {}
+  private record Attached(
+      Attachment attachment, DurableSubscriptions.Resumption resumption, List<String> filters) {
+    Target getTarget() {
+      return new Target(resumption.identity(), DurableSubscriptions.hashFilters(filters));
+    }
+  }
 
   private final NodeLoop loop;
   private final DurableSubscriptions.Caller caller;
@@ -74,7 +81,9 @@ final class DurableRequests {
             attachedByName.put(
                 name,
                 new Attached(
-                    attachment, getSubscriptions().attach(name, caller, request, attachment)));
+                    attachment,
+                    getSubscriptions().attach(name, caller, request, attachment),
+                    request.filters()));
           } catch (AdminException refusal) {
             onEnded.accept(refusal);
           }
@@ -92,14 +101,14 @@ final class DurableRequests {
 
   /** Waits until the server has heard of the cursor's messages. Cancelling the result ends that. */
   CompletableFuture<Boolean> acknowledge(
-      PendingQueries queries, String name, @Nullable DurableIdentity identity, Frontier cursor) {
+      PendingQueries queries, String name, @Nullable Target target, Frontier cursor) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    AtomicReference<@Nullable DurableIdentity> resolved = new AtomicReference<>(identity);
-    if (identity == null) {
+    AtomicReference<@Nullable Target> resolved = new AtomicReference<>(target);
+    if (target == null) {
       loop.execute(
           () -> {
             Attached attached = attachedByName.get(name);
-            resolved.set(attached == null ? null : attached.resumption().identity());
+            resolved.set(attached == null ? null : attached.getTarget());
           });
     }
     CompletableFuture<Boolean> attempts =

@@ -123,12 +123,15 @@ final class NativeRequests {
       case ClientFrame.ResumeDurable(
               ClientFrame.Subscribe request,
               DurableIdentity identity,
-              long attachmentNumber) ->
+              long attachmentNumber,
+              boolean acknowledged) ->
           beginRequest(
               request.id(),
               () ->
                   subscribe(
-                      request, new DurableSubscriptions.Resumption(identity, attachmentNumber)));
+                      request,
+                      new DurableSubscriptions.Resumption(
+                          identity, attachmentNumber, acknowledged)));
       case ClientFrame.GetRetained request ->
           beginRequest(request.id(), () -> sendRetained(request));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
@@ -183,10 +186,16 @@ final class NativeRequests {
               long id,
               String name,
               DurableIdentity identity,
+              long filtersHash,
               Frontier cursor) ->
           runQuery(
               id,
-              () -> durables.acknowledge(services.queries, name, identity, checkToken(cursor)),
+              () ->
+                  durables.acknowledge(
+                      services.queries,
+                      name,
+                      new DurableSubscriptions.Target(identity, filtersHash),
+                      checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.FindDurable(long id, String name) ->
           runQuery(
@@ -292,17 +301,19 @@ final class NativeRequests {
     reserveRequest(id);
     boolean resumed = start instanceof Subscription.Start.After;
     boolean knowsIdentities = protocolVersion >= 3;
+    DurableSubscriptions.Request durableRequest =
+        new DurableSubscriptions.Request(
+            resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
+            filters.stream().map(SubjectFilter::toString).toList(),
+            NativeSubscription.acceptsGap(request),
+            request.cursor(),
+            resumption,
+            !knowsIdentities);
     cancellations.put(
         id,
         durables.attach(
             request.durableName(),
-            new DurableSubscriptions.Request(
-                resumed ? new Subscription.Start.After(request.acknowledgedCursor()) : start,
-                filters.stream().map(SubjectFilter::toString).toList(),
-                NativeSubscription.acceptsGap(request),
-                request.cursor(),
-                resumption,
-                !knowsIdentities),
+            durableRequest,
             (attached, storedCursor, afterGap) ->
                 runIfPending(
                     id,
@@ -310,7 +321,10 @@ final class NativeRequests {
                       if (knowsIdentities) {
                         output.send(
                             new ServerFrame.DurableAttached(
-                                id, attached.identity(), attached.attachmentNumber()));
+                                id,
+                                attached.identity(),
+                                attached.attachmentNumber(),
+                                DurableSubscriptions.hashFilters(durableRequest.filters())));
                       }
                       subscription.open(
                           resumed ? start : new Subscription.Start.After(storedCursor), afterGap);

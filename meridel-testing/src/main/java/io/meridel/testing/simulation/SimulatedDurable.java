@@ -168,7 +168,8 @@ final class SimulatedDurable {
         .acknowledge(
             name,
             CALLER,
-            identity,
+            new DurableSubscriptions.Target(
+                identity, DurableSubscriptions.hashFilters(List.of("#"))),
             cursor,
             () -> {
               simulation.getCounters().increment("durable cursors confirmed");

@@ -77,9 +77,16 @@ final class DurableApp {
 
   /** Attaches as a client that has lost its connection. */
   @Nullable Frontier resume(Frontier cursor) {
+    return resume(cursor, true);
+  }
+
+  @Nullable Frontier resume(Frontier cursor, boolean acknowledged) {
+    var repeated =
+        new DurableSubscriptions.Resumption(
+            resumption.identity(), resumption.attachmentNumber(), acknowledged);
     return attach(
         new DurableSubscriptions.Request(
-            new Subscription.Start.After(cursor), filters, false, cursor, resumption, false));
+            new Subscription.Start.After(cursor), filters, false, cursor, repeated, false));
   }
 
   @Nullable Frontier attach(DurableSubscriptions.Request request) {
@@ -149,7 +156,9 @@ final class DurableApp {
         .acknowledge(
             name,
             SimulatedDurable.CALLER,
-            resumption.identity(),
+            new DurableSubscriptions.Target(
+                resumption.identity(),
+                DurableSubscriptions.hashFilters(filters.stream().sorted().toList())),
             cursor,
             () -> confirmed.set(true));
     simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);

@@ -400,6 +400,7 @@ class DurableFailureScenarioTest {
             first.getNode().getDelivered(),
             false,
             false,
+            false,
             List.of(),
             List.of()));
     scenario.runFor(SECOND);

@@ -2,11 +2,13 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.wire.Frontier;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +44,23 @@ class DurableMergeScenarioTest {
     app.moveTo(scenario.getServer(readerName)).readAndAcknowledge(Integer.MAX_VALUE);
 
     assertThat(app.received).isEqualTo(DurableApp.listIds(List.of(beforeStart, afterStart)));
+  }
+
+  @Test
+  void acknowledgementLeavesASubscriptionWithOtherFilters() {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    DurableApp crew = new DurableApp(simulation, first, NAME, "crew/#");
+    DurableApp track = new DurableApp(simulation, second, NAME, DurableApp.SUBJECT);
+    SentMessage release = publishMatch(second);
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    assertThatThrownBy(() -> crew.moveTo(second).acknowledge(second.getNode().getDelivered()))
+        .hasMessageContaining("the acknowledgement is for others");
+
+    track.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(track.received).isEqualTo(DurableApp.listIds(List.of(release)));
   }
 
   private SentMessage publishMatch(SimulatedServer server) {

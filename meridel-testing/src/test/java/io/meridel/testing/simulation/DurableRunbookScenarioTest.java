@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durable subscriptions through backups, restores and the retirement of several servers. */
 class DurableRunbookScenarioTest {
@@ -149,6 +152,131 @@ class DurableRunbookScenarioTest {
     }
 
     assertThat(limited.error).isNull();
+  }
+
+  @Test
+  void secondCopyIsCreatedOnceItsOwnerIsKnown() {
+    List<SimulatedServer> others = simulation.getServersExcept(List.of(first));
+    others.forEach(server -> getSubscriptions(server).deleteRemovedOwners(_ -> true, _ -> false));
+    new DurableApp(simulation, first, "early", "#");
+    scenario.runFor(3 * SECOND);
+    assertThat(listHolders("early")).hasSize(1);
+
+    others.forEach(server -> getSubscriptions(server).deleteRemovedOwners(_ -> false, _ -> false));
+    scenario.runFor(3 * SECOND);
+
+    assertThat(listHolders("early")).hasSize(2);
+  }
+
+  @Test
+  void removedUsersCopyAtAFailedServerBlocksNoRetirement() {
+    scenario.runFor(3 * SECOND);
+    SimulatedServer remaining = findOtherServer();
+    first.destroy();
+    scenario.runFor(5 * SECOND);
+    simulation
+        .getServersExcept(List.of(first))
+        .forEach(server -> getSubscriptions(server).deleteRemovedOwners(_ -> true, _ -> true));
+    scenario.runFor(3 * SECOND);
+
+    SimulatedCommand.retireServers(simulation, remaining, List.of(first), false).await();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(getSubscriptions(remaining).listCopies()).isEmpty();
+  }
+
+  @Test
+  void limitTakesNoStartForAnAcknowledgement() {
+    DurableApp limited = new DurableApp(simulation, first, "limited", "#");
+    getSubscriptions(first).setLimit(limited.name, 1 << 20, () -> {});
+    publishBulk(30);
+
+    limited.resume(first.getNode().getDelivered(), false);
+    publishBulk(40);
+
+    assertThat(limited.error).hasMessageContaining("limit");
+  }
+
+  @Test
+  void fullServerDoesNotRelyOnTheCopyOfAWipedOne() {
+    new DurableApp(simulation, first, "archive", "#");
+    getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
+    scenario.runFor(3 * SECOND);
+    List<SimulatedServer> holders = listHolders("archive");
+    SimulatedClient bulk = simulation.addClient(simulation.getSite(2).getFirst());
+    for (int count = 0; count < 230; count++) {
+      bulk.publish(1, 20_000);
+      scenario.runFor(25 * MILLISECOND);
+    }
+    scenario.runFor(10 * SECOND);
+    DurableSubscriptions remaining = getSubscriptions(holders.getLast());
+    assertThat(holders).noneMatch(holder -> holder.getStatus().acceptingSends());
+    assertThat(remaining.describeSoleCopy(List.of())).isEmpty();
+
+    holders.getFirst().wipeDisk();
+    holders.getFirst().start();
+    scenario.runFor(15 * SECOND);
+
+    assertThat(remaining.describeSoleCopy(List.of())).get().asString().contains("archive");
+  }
+
+  @Test
+  void idleCopyBecomesCompleteWithoutTraffic() {
+    turnOverLogs();
+    SimulatedServer second =
+        listHolders(NAME).stream().filter(holder -> holder != first).findFirst().orElseThrow();
+
+    for (int round = 0; round < 4; round++) {
+      second.wipeDisk();
+      second.start();
+      scenario.runFor(10 * SECOND);
+      assertThat(getSubscriptions(first).describeSoleCopy(List.of())).isEmpty();
+      publishBulk(15);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void olderBackupServesTheMessagesBeforeItsGap(int gapCount) {
+    trimUnacknowledgedMessage();
+    List<SimulatedServer> holders = listHolders(NAME);
+    SimulatedServer second =
+        holders.stream().filter(holder -> holder != first).findFirst().orElseThrow();
+
+    for (int gap = 0; gap < gapCount; gap++) {
+      Runnable restore = first.createBackup();
+      trimUnacknowledgedMessage();
+      restore.run();
+      first.start();
+      scenario.runFor(10 * SECOND);
+      trimUnacknowledgedMessage();
+    }
+    second.wipeDisk();
+    second.start();
+    scenario.runFor(10 * SECOND);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.trimmed).isTrue();
+    assertThat(app.received).hasSize(gapCount == 1 ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "auditfix-1", message = "the backlog in the backup")
+  void olderBackupServesAMatchThatWasNotSpilled() {
+    SimulatedClient client = simulation.addClient(first);
+    client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
+    scenario.publishAndWait(client);
+    scenario.runFor(2 * SECOND);
+    List<SimulatedServer> holders = listHolders(NAME);
+    List<Runnable> restores = holders.stream().map(SimulatedServer::createBackup).toList();
+    turnOverLogs();
+
+    restores.forEach(Runnable::run);
+    holders.forEach(SimulatedServer::start);
+    scenario.runFor(10 * SECOND);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).as("the backlog in the backup").hasSize(1);
   }
 
   private void trimUnacknowledgedMessage() {

@@ -274,7 +274,7 @@ class RetentionScenarioTest {
         scenario.getServer("site1-2"),
         server,
         new SubscriptionFrame.CursorAnswer(
-            0, "billing", copyId, cursor, false, false, List.of(), List.of()));
+            0, "billing", copyId, cursor, false, false, false, List.of(), List.of()));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);

@@ -127,9 +127,10 @@ public sealed interface ServerFrame {
    * Precedes the other replies to a durable subscription. From version 3 on.
    *
    * @param attachmentNumber is higher for a client that first attached later
+   * @param filtersHash identifies the filters in {@link ClientFrame.AcknowledgeDurable}
    */
   @Tag(52)
-  record DurableAttached(long id, DurableIdentity identity, long attachmentNumber)
+  record DurableAttached(long id, DurableIdentity identity, long attachmentNumber, long filtersHash)
       implements ServerFrame, Reply {}
 
   /** Answers {@link ClientFrame.FindDurable}. */

@@ -21,6 +21,7 @@ public sealed interface SubscriptionFrame extends PeerFrame {
    * The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}.
    *
    * @param stored whether the sender has a copy, and has synced the cursor of the query
+   * @param complete whether the sender has a copy with all unacknowledged messages
    * @param deletions the deletion that covers the copy, if there is one
    * @param limits the last change of the subscription's limit, if there is one
    */
@@ -32,6 +33,7 @@ public sealed interface SubscriptionFrame extends PeerFrame {
       Frontier cursor,
       boolean deleted,
       boolean stored,
+      boolean complete,
       List<ControlRecord.DurableDeletion> deletions,
       List<ControlRecord.DurableLimit> limits)
       implements SubscriptionFrame {}
