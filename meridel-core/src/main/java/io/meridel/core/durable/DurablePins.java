@@ -46,7 +46,7 @@ public final class DurablePins implements HistoryPins {
   private static final int SAMPLES_PER_SCAN_DISTANCE = 8;
 
   /** The journal's durable end when the log had the position {@code logPosition}. */
-  private record Sample(long logPosition, long journalIndex) {}
+  private record Sample(long logPosition, long journalIndex, long takenAtMicros) {}
 
   private final Context context;
   private final Journal journal;
@@ -69,9 +69,6 @@ public final class DurablePins implements HistoryPins {
   private boolean limitChanged;
   private long limitsCheckedAtMicros;
   private long dueIndex;
-
-  /** The journal index of the sample before the last. */
-  private long previousSampleIndex;
 
   /** No scan has passed this journal index. */
   private long scanLimitIndex;
@@ -375,12 +372,23 @@ public final class DurablePins implements HistoryPins {
       checkLimits(limitListener);
     }
     countSpilledBytes(limitListener);
-    // A pinned session is far behind, so its scan does not wait for acknowledgements. It trails by
-    // one sample, in which the record of an added filter arrives.
-    long endIndex =
-        filteredCopies.hasOnlySessionPins() ? Math.max(dueIndex, previousSampleIndex) : dueIndex;
+    long endIndex = filteredCopies.hasOnlySessionPins() ? findSessionDueIndex() : dueIndex;
     scanLimitIndex = Math.max(scanLimitIndex, endIndex);
     scanner.startJob(endIndex);
+  }
+
+  /**
+   * A pinned session is far behind, so its scan does not wait for acknowledgements. It waits only
+   * for the record of an added filter, which follows that filter's start.
+   */
+  private long findSessionDueIndex() {
+    long index = dueIndex;
+    for (Sample sample : samples) {
+      if (context.getAge(sample.takenAtMicros()) >= Timing.REFRESH_INTERVAL_MICROS) {
+        index = Math.max(index, sample.journalIndex());
+      }
+    }
+    return index;
   }
 
   /** Returns a frontier that covers all that the scan has passed, or is about to. */
@@ -438,8 +446,7 @@ public final class DurablePins implements HistoryPins {
         && position - samples.getLast().logPosition() < distanceBytes / SAMPLES_PER_SCAN_DISTANCE) {
       return false;
     }
-    previousSampleIndex = samples.isEmpty() ? 0 : samples.getLast().journalIndex();
-    samples.add(new Sample(position, journal.getDurableEnd()));
+    samples.add(new Sample(position, journal.getDurableEnd(), context.getNow()));
     while (position - samples.getFirst().logPosition() > distanceBytes) {
       dueIndex = samples.removeFirst().journalIndex();
     }

@@ -248,7 +248,8 @@ public final class SessionPins implements SessionHistory {
     Set<String> previous = Set.copyOf(pin.filters());
     return filters.stream()
         .filter(filter -> !previous.contains(filter))
-        .filter(filter -> !previous.contains(FilteredCopies.stripPrefix(filter)))
+        .map(FilteredCopies::stripPrefix)
+        .filter(filter -> !previous.contains(filter))
         .map(filter -> position.startsByFilter().getOrDefault(filter, Frontier.EMPTY))
         .distinct()
         .allMatch(start -> streams.implies(position.cursor().join(start), pins.findScanLimit()));

@@ -199,14 +199,18 @@ final class ExchangeWindow {
 
   /**
    * Returns a cursor from which the session can resume without these exchanges, or null if that
-   * would repeat a QoS 2 message or omit a loss. {@code sentCursor} follows all their messages.
+   * would repeat a QoS 2 message, or omit a loss or a message of a removed filter. {@code
+   * sentCursor} follows all their messages.
    */
   @Nullable Frontier findAcknowledgedCursor(Frontier sentCursor) {
     Frontier cursor = null;
     for (Exchange exchange : exchanges.values()) {
       cursor = cursor == null && exchange.needsReread() ? exchange.cursor : cursor;
       if (cursor != null
-          && (exchange.qos == 2 || exchange.restored || !exchange.losses.isEmpty())) {
+          && (exchange.qos == 2
+              || exchange.restored
+              || exchange.subscriptionChanged
+              || !exchange.losses.isEmpty())) {
         return null;
       }
     }

@@ -146,7 +146,7 @@ final class SessionReader implements Subscriber.Sink {
         };
     stored.position().losses().forEach(losses::add);
     losses.setAcknowledgementRequired(subscriptions.hasQosAboveZero());
-    window.restore(stored.window(), stored.removedFilters(), subscriptions.listFilterTexts());
+    window.restore(stored.window(), stored.removedFilters(), subscriptions.listStoredFilters());
     flow.queueInterrupted();
   }
 
@@ -200,7 +200,7 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   RemovedFilters captureRemovedFilters() {
-    return window.captureRemovedFilters(subscriptions::listFilterTexts);
+    return window.captureRemovedFilters(subscriptions::listStoredFilters);
   }
 
   /** Returns a cursor that alone describes the session's progress, or null if none does. */
@@ -240,6 +240,7 @@ final class SessionReader implements Subscriber.Sink {
       resolveStart(changed.markUnstarted(subscriptions));
     }
     subscriptions = changed;
+    changed.retainStarts(captureRemovedFilters().filters());
     resolveLatest();
     losses.setAcknowledgementRequired(changed.hasQosAboveZero());
     flow.removeUnsent(
@@ -567,7 +568,7 @@ final class SessionReader implements Subscriber.Sink {
 
   private void markSubscriptionChanged() {
     window.markSubscriptionChanged(
-        subscriptions.listFilterTexts(),
+        subscriptions.listStoredFilters(),
         findPosition() instanceof Start.After after ? after.cursor() : Frontier.EMPTY);
   }
 

@@ -59,7 +59,7 @@ record StoredSession(
     boolean resends =
         stored.window.exchanges.stream().anyMatch(next -> next.stage == Stage.PUBLISH);
     TopicSubscriptions subscriptions = TopicSubscriptions.decode(session.content().subscriptions());
-    List<String> filters = subscriptions.listFilterTexts();
+    List<String> filters = subscriptions.listStoredFilters();
     if (!resends && (filters.isEmpty() || stored.position.origin != Origin.CURSOR)) {
       return null;
     }

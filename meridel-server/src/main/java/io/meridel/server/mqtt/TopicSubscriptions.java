@@ -45,7 +45,10 @@ final class TopicSubscriptions {
   /** The filters whose retained messages the client may lack. */
   private final Set<String> awaitingRetained = new LinkedHashSet<>();
 
-  /** Results of {@link io.meridel.core.session.SessionHistory#addFilters} that are not empty. */
+  /**
+   * Results of {@link io.meridel.core.session.SessionHistory#addFilters} that are not empty. A
+   * removed filter keeps its start while an exchange may need it.
+   */
   private final Map<String, Frontier> startsByFilter = new LinkedHashMap<>(0);
 
   /** The filters whose starts are not known yet. They are not stored. */
@@ -128,12 +131,19 @@ final class TopicSubscriptions {
     return startsByFilter;
   }
 
-  List<String> listFilterTexts() {
-    return List.copyOf(entries.keySet());
+  /** Omits the filters that have no start yet, with which no message has been sent. */
+  List<String> listStoredFilters() {
+    return entries.keySet().stream().filter(filter -> !unstarted.contains(filter)).toList();
+  }
+
+  /** Drops the starts of removed filters, except for {@code neededFilters}. */
+  void retainStarts(List<String> neededFilters) {
+    startsByFilter
+        .keySet()
+        .removeIf(filter -> !entries.containsKey(filter) && !neededFilters.contains(filter));
   }
 
   boolean remove(String filter) {
-    startsByFilter.remove(filter);
     unstarted.remove(filter);
     awaitingRetained.remove(filter);
     return entries.remove(filter) != null;

@@ -129,6 +129,41 @@ class AbsentSessionTest {
   }
 
   @Test
+  void filterChangesBesideAnUnacknowledgedMessageKeepTheBacklog()
+      throws IOException, InterruptedException {
+    List<String> clientIds = List.of("reported", "pipelined", "paused");
+    for (String clientId : clientIds) {
+      connect("site1-1", clientId, "track/#", "idle").close();
+    }
+    publishAndTurnLogOver("hold");
+
+    try (SessionClient reported = connect("site1-1", "reported");
+        SessionClient pipelined = connect("site1-1", "pipelined");
+        SessionClient paused = connect("site1-1", "paused")) {
+      for (SessionClient client : List.of(reported, pipelined, paused)) {
+        client.receivePayloads("hold");
+      }
+      reported.unsubscribe("idle");
+      pipelined.subscribeAndUnsubscribe("reply");
+      // The server reports the cursors of its sessions each second.
+      Thread.sleep(2_500);
+      // The paused server then applies both changes at once.
+      cluster.pauseServers("site1-2");
+      paused.subscribe("reply");
+      paused.unsubscribe("reply");
+      cluster.resumeServers("site1-2");
+    }
+    cluster.waitForView("site1", TIMEOUT);
+
+    for (String clientId : clientIds) {
+      try (SessionClient client = connect("site1-2", clientId)) {
+        assertThat(client.connectAck.isSessionPresent()).as(clientId).isTrue();
+        assertThat(client.receivePayloads("hold")).as(clientId).containsExactly("hold");
+      }
+    }
+  }
+
+  @Test
   void wipedServerSendsTheClientToAHolder() throws IOException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");

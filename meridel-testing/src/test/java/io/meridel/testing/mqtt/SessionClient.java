@@ -67,10 +67,20 @@ final class SessionClient implements AutoCloseable {
     acknowledging = true;
   }
 
+  void subscribe(String filter) throws IOException {
+    sendPackets(List.of(createSubscribe(filter)));
+    receiveUntil(MqttMessageType.SUBACK);
+  }
+
   void unsubscribe(String... filters) throws IOException {
-    MqttMessageBuilders.UnsubscribeBuilder builder = MqttMessageBuilders.unsubscribe().messageId(1);
-    List.of(filters).forEach(builder::addTopicFilter);
-    sendPackets(List.of(builder.build()));
+    sendPackets(List.of(createUnsubscribe(filters)));
+    receiveUntil(MqttMessageType.UNSUBACK);
+  }
+
+  /** Sends both packets together, so that no write of the session has {@code filter}. */
+  void subscribeAndUnsubscribe(String filter) throws IOException {
+    sendPackets(List.of(createSubscribe(filter), createUnsubscribe(filter)));
+    receiveUntil(MqttMessageType.SUBACK);
     receiveUntil(MqttMessageType.UNSUBACK);
   }
 
@@ -125,6 +135,12 @@ final class SessionClient implements AutoCloseable {
       buffer.release();
     }
     bytes.writeTo(socket.getOutputStream());
+  }
+
+  private static MqttMessage createUnsubscribe(String... filters) {
+    MqttMessageBuilders.UnsubscribeBuilder builder = MqttMessageBuilders.unsubscribe().messageId(2);
+    List.of(filters).forEach(builder::addTopicFilter);
+    return builder.build();
   }
 
   private static MqttMessage createSubscribe(String... filters) {
