@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each custodian of a batch keeps it until it can offer a baseline in its place, so an advancing
  * baseline needs no new survey. One is needed when a disk may have been lost, or when the baseline
- * passes batches that have no confirmed second custodian.
+ * passes batches that have no confirmed second custodian, or whose second one may be absent.
  */
 public final class CoverageAudit {
   /** {@code drained} is false for a disk that is only replaced. */
@@ -133,7 +133,8 @@ public final class CoverageAudit {
             retirement -> context.getAge(retirement.polledAt()) > Timing.LEASE_DURATION_MICROS);
     if (recordIncarnations()
         || surveyedRosterDigest != roster.getDigest()
-        || (!custodyConfirmed && surveyedBaselineId != contents.getBaselineId())) {
+        || (!(custodyConfirmed && contents.isRosterInView())
+            && surveyedBaselineId != contents.getBaselineId())) {
       survey = null;
     }
     if (survey == null

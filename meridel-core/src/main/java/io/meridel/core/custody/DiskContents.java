@@ -31,6 +31,9 @@ public interface DiskContents {
   /** Replaces the files of the retained state from memory. */
   void rewriteRetainedState();
 
+  /** Returns whether the view has every server of the roster. */
+  boolean isRosterInView();
+
   /** Returns a value that changes whenever this server's own baseline advances. */
   long getBaselineId();
 

@@ -58,6 +58,11 @@ record CoverageWiring(NodeAssembly parts) implements DiskContents {
   }
 
   @Override
+  public boolean isRosterInView() {
+    return parts.view.getDigest() == parts.roster.getDigest();
+  }
+
+  @Override
   public long getBaselineId() {
     return parts.retention.baselines.getId();
   }

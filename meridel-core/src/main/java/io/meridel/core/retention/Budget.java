@@ -328,9 +328,12 @@ public final class Budget {
     return WORKING_UNITS * getUnitBytes() + getMaxBatchBytes();
   }
 
-  /** Returns the distance to the limit, which is negative while the reserve holds pinned bytes. */
+  /**
+   * Returns the distance to the limit, which is negative while the reserve holds pinned bytes. A
+   * segment that has not been counted since the start may be all pinned.
+   */
   long getPinnableBytes() {
-    return getLimitBytes() - getPinnedBytes();
+    return getLimitBytes() - getPinnedBytes() - segments.getUncountedBytes();
   }
 
   /** Sends wait only beyond the limit, so that a log that fills does reach it and refuses them. */

@@ -30,6 +30,7 @@ public final class SegmentTable {
   private long floorIndex;
   private long pinIndex = Long.MAX_VALUE;
   private long indexBytes;
+  private long uncountedBytes;
   private long thirdCopyBytes;
 
   /** The freeable bytes of the segments that have journal records from {@link #floorIndex} on. */
@@ -62,6 +63,15 @@ public final class SegmentTable {
   /** Returns the lag of a subscriber at the history floor: batches and their delivery records. */
   public long getHistoryBytes() {
     return totals.getReadableBytes() + historyOverheadBytes;
+  }
+
+  /** Returns the size of the segments whose indexes have not been read since the start. */
+  long getUncountedBytes() {
+    return uncountedBytes;
+  }
+
+  void addUncountedBytes(long byteCount) {
+    uncountedBytes += byteCount;
   }
 
   long getThirdCopyBytes() {

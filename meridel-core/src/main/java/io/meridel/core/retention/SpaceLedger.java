@@ -108,6 +108,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
               SegmentUsage usage = segments.add(segment.id(), false);
               if (segment.checkpointed()) {
                 unreadSegments.add(segment);
+                segments.addUncountedBytes(segment.sizeBytes());
               } else {
                 countSegment(usage, segment, log.listBatches(segment.id()));
               }
@@ -314,6 +315,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
           segment.id(),
           batches -> {
             indexReadCount--;
+            segments.addUncountedBytes(-segment.sizeBytes());
             // An index repair may have counted the segment meanwhile.
             SegmentUsage usage = segments.find(segment.id());
             if (usage != null && !usage.counted) {

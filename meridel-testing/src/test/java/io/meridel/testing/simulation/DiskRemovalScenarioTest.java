@@ -530,6 +530,26 @@ class DiskRemovalScenarioTest {
     assertThat(getBaselines(present.getFirst()).findOffer(frontier)).isEqualTo(copyId);
   }
 
+  /** The absent server is the only other one whose baseline has passed the released batches. */
+  @Test
+  void diskIsNeededUntilAReachableServerHasItsLatestBaseline() {
+    start(Settings.createUniform(2, 2));
+    SimulatedServer server = scenario.getServer("site1-1");
+    waitUntilNextDiskMayGo(simulation.getServers());
+    scenario.startTraffic(server, 30, 1, 4000);
+    scenario.runFor(3 * SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(5 * SECOND);
+    scenario.getServer("site1-2").kill();
+    scenario.runFor(SECOND);
+
+    waitUntilNextDiskMayGo(List.of(server));
+
+    Frontier baseline = getBaselines(server).listOffers().getFirst();
+    assertThat(simulation.getSite(2))
+        .anyMatch(other -> getBaselines(other).findOffer(baseline) != Baselines.NONE);
+  }
+
   @Test
   void drainSaysWhetherItsDirectoryIsACompleteBackup() {
     start(Settings.createUniform(1, 5));

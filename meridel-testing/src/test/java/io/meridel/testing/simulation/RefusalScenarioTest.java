@@ -11,6 +11,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RefusalScenarioTest {
   private static final int SEGMENT_BYTES = 32 << 10;
   private static final int PAYLOAD_BYTES = 4000;
+
+  @Test
+  void fullLogTakesNoSendsWhileItCountsItsSegmentsAfterARestart() {
+    Scenario scenario = createScenario(64);
+    List<SimulatedServer> site = scenario.simulation.getSite(1);
+    Runnable heal = scenario.isolate(site);
+    scenario.startTraffic(site.getFirst(), 300, 1, PAYLOAD_BYTES);
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    long pinnedBytes = site.getFirst().getStatus().log().pinnedBytes();
+
+    site.forEach(SimulatedServer::kill);
+    List<Runnable> endFaults =
+        site.stream().map(server -> server.slowDisk(400 * MILLISECOND)).toList();
+    site.forEach(SimulatedServer::start);
+    scenario.startTraffic(site.getFirst(), 300, 1, PAYLOAD_BYTES);
+    scenario.runFor(20 * SECOND);
+    endFaults.forEach(Runnable::run);
+    scenario.runFor(2 * SECOND);
+
+    assertThat(site.getFirst().getStatus().log().pinnedBytes())
+        .isLessThan(pinnedBytes + 2 * SEGMENT_BYTES);
+    heal.run();
+    scenario.finish();
+  }
 
   @ParameterizedTest
   @CsvSource({"64, 70", "128, 80"})
