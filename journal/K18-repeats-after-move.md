@@ -27,5 +27,11 @@ A round trip and a second sync for each group of acknowledgements, and a round t
 
 ## Why the remainder has no fix
 
-A server across the cut receives the same bytes whether or not the app acknowledged on the other side. It must send the messages in the second case, so it sends
-them in the first. Only a refusal until the heal avoids that, and an isolated site must keep working.
+Take a cut between sides A and B, and two runs. In the first, an app creates a subscription at A after the cut, acknowledges message m, restarts without its cursor and
+attaches at B. In the second, the app has only ever been at B, and creates the subscription there. B receives the same bytes in both. An isolated side must keep working, so B
+must send m in the second run, and therefore repeats it in the first.
+
+The same holds for a subscription that is older than the cut, with a copy on each side. Each copy must go on alone when the other's server has failed, and cannot tell that from a cut.
+
+Refusing an attachment while no copy's server is reachable would remove only the remaining case. It was not built: an app could then not move to another site while its own is down.
+A client that keeps running names its own cursor, and repeats nothing.

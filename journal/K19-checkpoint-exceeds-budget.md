@@ -14,14 +14,16 @@ The log reserved the size of the previous checkpoint for the next. A larger one 
 The growth of an encoded checkpoint counts as used, which holds appends and starts cleaning. The checkpoint waits while it does not fit and cleaning
 is in progress. A first attempt decided that before cleaning had seen the new size, and still failed.
 
-**Open:** if cleaning can free nothing more, the checkpoint is written anyway. Only a checkpoint releases custody, so waiting would stop the log for good.
+A server also refuses to create a durable subscription with `limit_exceeded`, if the records of all of them could outgrow its unpinned bytes.
+
+**Open:** another server may have less space, and sessions are bounded only by their quota. If cleaning can free nothing more, the checkpoint is written anyway. Only a checkpoint releases custody, so waiting would stop the log for good.
 A complete fix must admit state by its size in all retained checkpoints of every server, also across a split. 60 KB of filters became 740 to 870 KB of metadata.
 
 ## Cost
 
-Appends wait for that cleaning.
+Appends wait for that cleaning. A full log takes about one subscription with short filters for each 10 KB of its budget.
 
 ## Tests
 
 `CheckpointGrowthScenarioTest.burstOfSubscriptionsStaysWithinBudget`. At seeds 1 to 8, its two cases failed 13 of 16 runs before, and none after.
-`stateThatExceedsTheUnpinnedSpaceStaysWithinBudget` is expected to fail.
+`stateThatExceedsTheUnpinnedSpaceStaysWithinBudget` fails without the refusal. `stateFromAServerWithMoreSpaceStaysWithinBudget` is expected to fail.

@@ -18,7 +18,7 @@ An incomplete copy does not fetch spill files, so after a wipe there is one comp
 
 The second copy first broke `fullLogsSurviveSuccessiveWipesWhileOneServerIsAbsent`: a wiped server restored its pin, filled up and never caught up, so
 its custody stayed at one copy. Such a copy now keeps nothing until the server is ready, if another is complete. It uses the stored state of an
-exceeded limit for that, so after a restart in between it is listed as `limit_exceeded` until the next acknowledgement.
+exceeded limit for that. The list of such copies was first only in memory, so one stayed `limit_exceeded` after a restart. The end of a catch-up now resumes each that has a complete partner.
 
 That test then still failed in some runs, for the [remainder of K2](K2-absent-custodian.md#the-remainder).
 

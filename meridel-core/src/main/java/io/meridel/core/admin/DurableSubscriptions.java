@@ -210,15 +210,15 @@ public final class DurableSubscriptions {
   /** The copies without an acknowledgement, whose subscriptions may have an earlier cursor. */
   private final Set<String> unacknowledgedNames = new LinkedHashSet<>();
 
-  /** The restored copies that keep nothing until this server has caught up. */
-  private final Set<String> suspendedNames = new LinkedHashSet<>();
-
   /** The copies of which a neighbour has said, since the start, that they are not deleted. */
   private final Set<String> confirmedNames = new HashSet<>();
 
   private Predicate<String> isOwnerRemoved = _ -> false;
   private Predicate<String> isOwnerRemovedInLog = _ -> false;
   private long queriedAtMicros;
+
+  /** Whether a catch-up from an empty disk, which suspends copies, has run since the start. */
+  private boolean maySuspendCopies;
 
   public DurableSubscriptions(
       Context context,
@@ -880,16 +880,19 @@ public final class DurableSubscriptions {
    * incomplete.
    */
   private void suspendRestoredCopies() {
-    if (peers.isReady()) {
-      revivedNames.addAll(suspendedNames);
-      suspendedNames.clear();
-    } else if (!space.hasFreeSpace()
-        && peers.links().getState(context.getSelfId()).catchUp() == CatchUpState.PENDING) {
+    boolean pending = peers.links().getState(context.getSelfId()).catchUp() == CatchUpState.PENDING;
+    maySuspendCopies |= pending;
+    if (peers.isReady() && maySuspendCopies) {
+      // A suspended copy is stored like one that has exceeded its limit.
+      maySuspendCopies = false;
+      pins.listCopies().stream()
+          .filter(copy -> copy.limitExceeded() && !placement.listCompleteHolders(copy).isEmpty())
+          .forEach(copy -> revivedNames.add(copy.name()));
+    } else if (pending && !peers.isReady() && !space.hasFreeSpace()) {
       for (String name : pins.listLimitingNames()) {
         DurableCopy copy = Objects.requireNonNull(pins.findCopy(name));
         if (!attachmentsByName.containsKey(name)
             && !placement.listCompleteHolders(copy).isEmpty()) {
-          suspendedNames.add(name);
           storeChange(copy.withLimit(copy.limitBytes(), true));
         }
       }
@@ -1183,6 +1186,17 @@ public final class DurableSubscriptions {
           "the large filters of all durable subscriptions would exceed the limit of "
               + FilterQuota.MAX_BYTES
               + " bytes of memory");
+    }
+    long logBytes = filterQuota.estimateLogBytes(name, request.filters());
+    long unpinnedBytes = context.getLog().getBudgetBytes() - space.getPinnedBytes();
+    if (logBytes > unpinnedBytes) {
+      throw new AdminException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the records of all durable subscriptions can take "
+              + logBytes
+              + " bytes of the log, which has "
+              + unpinnedBytes
+              + " unpinned bytes; see log.pinnedBy in the status, or raise logBudget");
     }
     checkCopyCount();
     Frontier cursor =

@@ -8,6 +8,7 @@ import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,20 +20,33 @@ class CheckpointGrowthScenarioTest {
   private final Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(2 << 20));
   private final SimulatedServer server = scenario.getServer("site1-1");
   private final List<String> attachedNames = new ArrayList<>();
+  private final List<ErrorCode> refusalCodes = new ArrayList<>();
 
   @ParameterizedTest
   @CsvSource({"65, 40", "72, 30"})
   void burstOfSubscriptionsStaysWithinBudget(int pinnedPercent, int subscriptionCount) {
-    runBurst(pinnedPercent, subscriptionCount);
+    runBurst(pinnedPercent, subscriptionCount, server);
+
+    assertThat(attachedNames).hasSize(subscriptionCount);
+  }
+
+  @Test
+  void stateThatExceedsTheUnpinnedSpaceStaysWithinBudget() {
+    runBurst(65, 400, server);
+
+    assertThat(refusalCodes).containsOnly(ErrorCode.LIMIT_EXCEEDED);
+    assertThat(attachedNames).hasSize(400 - refusalCodes.size());
   }
 
   @Test
   @ExpectedFailure(bug = "K19", message = "more than its budget")
-  void stateThatExceedsTheUnpinnedSpaceStaysWithinBudget() {
-    runBurst(65, 400);
+  void stateFromAServerWithMoreSpaceStaysWithinBudget() {
+    SimulatedServer large = scenario.getServer("site1-2");
+    large.getNode().getAdministration().budget.changeBudget(16 << 20, () -> {});
+    runBurst(65, 400, large);
   }
 
-  private void runBurst(int pinnedPercent, int subscriptionCount) {
+  private void runBurst(int pinnedPercent, int subscriptionCount, SimulatedServer creator) {
     Simulation simulation = scenario.simulation;
     SimulatedServer absent = scenario.getServer("site1-3");
     scenario.startTraffic(server, 100, 1, 8000);
@@ -47,16 +61,14 @@ class CheckpointGrowthScenarioTest {
     scenario.stopTraffic();
 
     for (int index = 0; index < subscriptionCount; index++) {
-      createSubscription("app" + index);
+      createSubscription(creator, "app" + index);
     }
     scenario.runFor(3 * SECOND);
     absent.start();
     scenario.finish();
-
-    assertThat(attachedNames).hasSize(subscriptionCount);
   }
 
-  private void createSubscription(String name) {
+  private void createSubscription(SimulatedServer creator, String name) {
     DurableSubscriptions.Attachment attachment =
         new DurableSubscriptions.Attachment() {
           @Override
@@ -72,11 +84,16 @@ class CheckpointGrowthScenarioTest {
     DurableSubscriptions.Request request =
         new DurableSubscriptions.Request(
             new Subscription.Start.Latest(), List.of(name + "/" + "x".repeat(1000)), true);
-    server
+    creator
         .getProcess()
         .execute(
-            () ->
-                DurableApp.getSubscriptions(server)
-                    .attach(name, SimulatedDurable.CALLER, request, attachment));
+            () -> {
+              try {
+                DurableApp.getSubscriptions(creator)
+                    .attach(name, SimulatedDurable.CALLER, request, attachment);
+              } catch (AdminException e) {
+                refusalCodes.add(e.getCode());
+              }
+            });
   }
 }

@@ -314,7 +314,21 @@ class DurableFailureScenarioTest {
   }
 
   @Test
-  void wipedServerCatchesUpAlthoughItsCopyWouldFillIt() {
+  @ExpectedFailure(bug = "K23", message = "(?s).*servers that accept sends.*")
+  void abandonedSubscriptionStopsNoServer() {
+    new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+
+    publishBulk(listOtherServers().getFirst(), 4);
+
+    assertThat(simulation.getServers())
+        .as("servers that accept sends")
+        .allMatch(server -> server.getStatus().acceptingSends());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wipedServerCatchesUpAlthoughItsCopyWouldFillIt(boolean restarts) {
     Scenario large =
         new Scenario(Settings.createUniform(1, 7).limitBudget(BUDGET_BYTES), _ -> false);
     SimulatedServer absent = large.getServer("site1-1");
@@ -330,6 +344,18 @@ class DurableFailureScenarioTest {
         large, large.simulation.getServersExcept(List.of(absent, second)), 1, 3 * SECOND);
 
     second.start();
+    if (restarts) {
+      large.simulation.waitUntil(
+          "the copy is suspended",
+          30 * SECOND,
+          () ->
+              getSubscriptions(second).listCopies().stream()
+                  .anyMatch(listing -> listing.copy().limitExceeded()));
+      large.runFor(50 * MILLISECOND);
+      assertThat(second.getStatus().ready()).isFalse();
+      second.kill();
+      second.start();
+    }
 
     large.simulation.waitUntil(
         "the wiped server is ready", 30 * SECOND, () -> second.getStatus().ready());
