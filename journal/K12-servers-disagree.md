@@ -8,8 +8,12 @@
 
 **Fix.** The accepting server marks a run whose dependencies cover all earlier messages of its producer. Such a run replaces only those, as in a shared stream. Using the fixed token instead would leave a hold that was pipelined with its release.
 
-**Still open.** After a gap in the numbers no dependency names the earlier messages, so the release must go by number, or it would leave its own hold. With a reused number as well, the order of delivery decides. That needs a record of each deletion in the state. Servers that passed over a declared loss have delivered different messages.
+**Second fix.** After a gap in the numbers no dependency names the earlier messages, so the release must go by number. It now leaves a tombstone in the state, which also
+replaces a lower number that is delivered later and does not follow it. A tombstone expires with the common past of [K11](K11-release-leaves-hold.md).
 
-**Cost.** One flag in the batch's trailer. Older batches lack it, and are applied as before.
+**Still open.** The fix of [causal-4](causal-4-token-across-a-gap.md) goes by number too, and leaves no tombstones: each held message would need one for each gap in its past.
+A second message under the number that is still held when the tombstone expires stays as well. Servers that passed over a declared loss have delivered different messages.
 
-**Test.** `NamedProducerScenarioTest.serversAgreeOnASubject*`, of which one is an expected failure.
+**Cost.** One flag in the batch's trailer. Older batches lack it, and are applied as before. A tombstone counts against the quota, and does not expire while a server is absent.
+
+**Test.** `NamedProducerScenarioTest.serversAgree*`, of which one is an expected failure.

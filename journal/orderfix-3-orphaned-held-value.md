@@ -12,7 +12,9 @@ went by the view, which outlasts a cut, so a deletion in the first second of a s
 **Cost.** A query round for each side stream with held values.
 
 **Still open.** A value is held in a split. In one execution its predecessor is on the other side, so a deletion must follow the value. In the other it does not exist. The
-isolated side is the same in both, so the deletion is stored with that dependency. Dropping it after the heal is not safe either: at any time a resend or a declared loss can
-still deliver the value, which would then follow its release at some servers. Those two remedies also end the wait.
+isolated side is the same in both, so the deletion is stored with that dependency. A resend of the predecessor or a declared loss ends the wait.
+
+Ending it by itself after the heal would be as safe as the fix above. But the dependency is in the deletion's token and in those of its successors, and no server may pass over a dependency.
+It would take a second kind of barrier that stands for the value, and a rule for what the deletion then replaces. That was not built, so this is no proof.
 
 **Test.** `ResendScenarioTest.deletionInAWholeViewDoesNotWaitForAValueWhoseCauseDoesNotExist`, `releaseFollowsAHeldHoldJustAfterACut`, and `deletionInASplit*`, of which one is an expected failure.

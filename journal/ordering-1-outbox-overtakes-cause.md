@@ -17,8 +17,9 @@ all servers of B are the same in both. Only a token in the outbox separates them
 
 The same pair exists for a name's first message. If the app declares it a possible resend, order was preferred, since it has never had a message in this site. Without a
 declaration it is delivered, or no named MQTT client could start in an isolated site.
+Recording a name's site when it connects would free the declared resend in its own site. It would also free one whose first process connected there, failed over and stored it elsewhere, so it was not built.
 
 **Cost.** A named producer without tokens or declared numbers takes a query round for each connection. It is held if it has changed its site and the old one is unreachable. Each name has one more mark.
 An outbox needs one round trip before it writes. The first possible resend of a split reads the headers of the held batches.
 
-**Test.** `CrossSiteFailoverTest` and `ResendScenarioTest.outbox*`, of which one is an expected failure.
+**Test.** `CrossSiteFailoverTest` and `ResendScenarioTest.outbox*`, of which one is an expected failure. So is `firstMessageOfAnOutboxWithoutTokensIsNotHeldInItsOwnIsolatedSite`.

@@ -8,4 +8,8 @@
 
 **Fix.** The second fix of [K11](K11-release-leaves-hold.md) lets both copies remove a hold from before the split.
 
-**Still open.** Where K11 remains, the copies still differ. Servers agree only if they apply both. An event for that change was not built, and no test shows it.
+**Still open.** Where K11 remains, the copies still differ. Servers agree only if they apply both. An app that has left its site is held until the first copy is delivered, so
+this takes one that [looks as if it stayed](ordering-1-outbox-overtakes-cause.md). One side has removed the value and the other has not, so one of them must change at the heal.
+Only a new kind of subscription event could report that, and MQTT has none. It was not built.
+
+**Test.** `ResendScenarioTest.duplicateDoesNotChangeTheState`, an expected failure.

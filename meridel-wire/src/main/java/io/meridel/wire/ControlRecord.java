@@ -62,6 +62,13 @@ public sealed interface ControlRecord {
   record GapPredecessor(long stream, Frontier token) implements ControlRecord {}
 
   /**
+   * The first message of {@code stream} has the number {@code firstSequence} of {@code producer},
+   * and followed a gap. Only checkpoints have this record.
+   */
+  @Tag(44)
+  record GapStart(long stream, ProducerId producer, long firstSequence) implements ControlRecord {}
+
+  /**
    * The only message of a side stream. It is delivered after a {@link SiteBarrierAnswer} of each of
    * {@code sites}, so its successors follow all that those had delivered when it was written.
    *

@@ -7,6 +7,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
@@ -106,6 +107,16 @@ public final class DeliveryState {
     StreamState stream = streams.get(batch.stream());
     if (batch.firstSequence() == 1) {
       streams.markFirstDelivery(stream, batch.opening(), journalIndex);
+      if (stream.isSideStream()
+          && Stripes.decodeIndex(batch.stream()) == Stripes.SINGLE_PRODUCER_INDEX
+          && !batch.isLoss()) {
+        ProducerRun run = batch.runs().getFirst();
+        controlHandler.apply(
+            new ControlRecord.GapStart(
+                batch.stream(), run.producer().getNumberingKey(), run.firstSequence()),
+            batch.stream(),
+            1);
+      }
     }
     streams.advanceDeliveryAppended(stream, batch.lastSequence());
     if (batch.hasRetained()) {

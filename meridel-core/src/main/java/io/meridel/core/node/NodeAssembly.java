@@ -29,6 +29,7 @@ import io.meridel.core.query.MessageRouter;
 import io.meridel.core.query.QueryRounds;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
+import io.meridel.core.retained.GapStarts;
 import io.meridel.core.retained.RetainedBatches;
 import io.meridel.core.retained.RetainedStore;
 import io.meridel.core.retention.BacklogAdmission;
@@ -117,6 +118,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final GapPredecessors gaps;
+  private final GapStarts gapStarts = new GapStarts();
   public final SiteBarriers siteBarriers;
   public final SiteBarrierResponder siteBarrierResponder;
   public final Administration administration;
@@ -249,6 +251,7 @@ public final class NodeAssembly implements ReplicatedState {
             journal,
             links,
             retainedBatches,
+            gapStarts,
             this::readBatch,
             budget::hasReserve,
             retention.adoption::isPending);
@@ -306,6 +309,7 @@ public final class NodeAssembly implements ReplicatedState {
     controlRecords.addAll(sessions.listRecords());
     controlRecords.addAll(losses.listRecords());
     controlRecords.addAll(gaps.listRecords());
+    controlRecords.addAll(gapStarts.listRecords());
     controlRecords.addAll(siteBarriers.listRecords());
     controlRecords.addAll(administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
@@ -346,6 +350,7 @@ public final class NodeAssembly implements ReplicatedState {
     sessions.apply(record);
     losses.apply(record);
     gaps.apply(record);
+    gapStarts.apply(record);
     siteBarriers.apply(record);
     administration.apply(record);
   }

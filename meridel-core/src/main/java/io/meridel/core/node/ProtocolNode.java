@@ -104,7 +104,7 @@ public final class ProtocolNode implements Node {
     parts.sessions.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
-    parts.retained.runCycle();
+    parts.retained.runCycle(parts.publishing.getCommonPast().getFrontier());
     parts.readiness.setRestoringRetained(parts.retained.isRestoring());
     parts.retention.runCycle();
     context.getLog().commit();
@@ -121,7 +121,7 @@ public final class ProtocolNode implements Node {
         parts.syncQueue.getSyncDelay(), parts.counts.getDeliveredCount());
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
-    parts.publishing.tick(getRetained().getLatestState().getMessageCount() > 0);
+    parts.publishing.tick(getRetained().getLatestState().getByteCount() > 0);
     parts.deliveryState.getDigestExpiry().tick(parts.admission::hasWholeHistory);
     parts.groups.tick(parts.publishing);
     parts.queries.tick();

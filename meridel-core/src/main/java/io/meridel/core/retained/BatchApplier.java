@@ -26,6 +26,7 @@ record BatchApplier(
     Log log,
     StreamTable streams,
     Journal journal,
+    GapStarts gapStarts,
     BatchSource batchSource,
     BooleanSupplier isAdopting) {
   /** Nothing is applied if a batch is unreadable, or while the stream table lacks a baseline. */
@@ -68,6 +69,17 @@ record BatchApplier(
                     callback.accept(result);
                   });
         });
+  }
+
+  void expireTombstones(Frontier expired, ReplacementRule rule, Runnable callback) {
+    CausalPast past = computePast(expired);
+    log.getRetainedFiles()
+        .submitTask(
+            () -> {
+              rule.expireTombstones(past);
+              return true;
+            },
+            _ -> callback.run());
   }
 
   private void readBatches(
@@ -114,6 +126,7 @@ record BatchApplier(
             .map(frontier -> pasts.computeIfAbsent(frontier, this::computePast))
             .toList(),
         needsBatchPast ? computePast(header.getToken(header.computeLastSequence())) : null,
+        gapStarts.takeSnapshot(),
         runIndex -> {
           ProducerRun run = batch.header().runs().get(runIndex);
           long seenCount = seenMarks.getOrDefault(run.producer(), 0L) - run.firstSequence() + 1;

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class ReplacementRule {
       RetainedBlocks.Trailer trailer,
       List<CausalPast> pasts,
       @Nullable CausalPast batchPast,
+      GapStarts.Snapshot gapStarts,
       IntUnaryOperator duplicateCounts) {}
 
   private final Set<String> changedSubjects;
@@ -61,6 +63,15 @@ final class ReplacementRule {
 
   void applyBatches(List<Input> inputs) {
     inputs.forEach(this::applyBatch);
+    commitChanges();
+  }
+
+  void expireTombstones(CausalPast expired) {
+    changes.putAll(GapTombstones.collectExpiries(state, expired));
+    commitChanges();
+  }
+
+  private void commitChanges() {
     state = state.withMessages(changes);
     changedSubjects.addAll(changes.keySet());
     changes.clear();
@@ -100,41 +111,51 @@ final class ReplacementRule {
                   nextRank++,
                   lastHeaders,
                   reader.copyPayload()),
-              id.sequence() > context.producerMark()
-                  ? input.pasts().get(context.frontierIndex())
-                  : null,
-              context.hasClientPredecessors()
-                  ? input.pasts().get(context.frontierIndex() + 1)
-                  : null,
-              // No dependency names the messages before a gap in a producer's numbers.
-              header.sideStream() && !context.isGapless() ? null : input.batchPast(),
+              input,
+              context,
               offset < duplicateCount);
         }
       }
     }
   }
 
-  /** {@code past} is null for a resend that may follow the successors of its first copy. */
   private void applyCopy(
-      RetainedMessage copy,
-      @Nullable CausalPast past,
-      @Nullable CausalPast clientPast,
-      @Nullable CausalPast batchPast,
-      boolean duplicate) {
+      RetainedMessage copy, Input input, RetainedBlocks.Run context, boolean duplicate) {
+    // Any other copy is a resend that may follow the successors of its first copy.
+    boolean replaces = copy.id().sequence() > context.producerMark();
     List<RetainedMessage> kept = new ArrayList<>(2);
-    List<RetainedMessage> changed = changes.get(copy.subject());
-    for (RetainedMessage message : changed != null ? changed : state.getMessages(copy.subject())) {
+    for (RetainedMessage message : getMessages(copy.subject())) {
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
-      } else if (past == null || !isReplaced(message, copy.id(), past, clientPast, batchPast)) {
+      } else if (!replaces || !isReplaced(message, copy.id(), input, context)) {
         kept.add(message);
       }
     }
     if (!duplicate && copy.payload().length > 0) {
       kept.add(copy);
     }
+    if (NamedIds.isNamed(copy.id().producer())) {
+      String key = GapTombstones.createKey(copy.subject());
+      List<RetainedMessage> tombstones = getMessages(key);
+      if (GapTombstones.isReplaced(tombstones, copy, Objects.requireNonNull(input.batchPast()))) {
+        kept.removeIf(message -> message.id().equals(copy.id()));
+      }
+      if (replaces && followsGap(input, context)) {
+        changes.put(key, GapTombstones.addTombstone(tombstones, copy));
+      }
+    }
     kept.sort(RetainedMessage.ACCEPTANCE_ORDER);
     changes.put(copy.subject(), kept);
+  }
+
+  private List<RetainedMessage> getMessages(String subject) {
+    List<RetainedMessage> changed = changes.get(subject);
+    return changed != null ? changed : state.getMessages(subject);
+  }
+
+  /** No dependency names the messages before a gap in a producer's numbers. */
+  private static boolean followsGap(Input input, RetainedBlocks.Run context) {
+    return input.batch().header().sideStream() && !context.isGapless();
   }
 
   /**
@@ -143,19 +164,22 @@ final class ReplacementRule {
    * delivered only after the one that its batch depends on.
    */
   private static boolean isReplaced(
-      RetainedMessage message,
-      MessageId successor,
-      CausalPast past,
-      @Nullable CausalPast clientPast,
-      @Nullable CausalPast batchPast) {
+      RetainedMessage message, MessageId successor, Input input, RetainedBlocks.Run context) {
     ProducerId producer = successor.producer();
-    if (!message.id().producer().getNumberingKey().equals(producer.getNumberingKey())) {
-      return past.containsAnyCopy(message)
-          || (clientPast != null
-              && message.id().producer().high() == producer.high()
-              && clientPast.containsAnyCopy(message));
+    if (message.id().producer().getNumberingKey().equals(producer.getNumberingKey())) {
+      return message.id().sequence() < successor.sequence()
+          && (!NamedIds.isNamed(producer)
+              || followsGap(input, context)
+              || Objects.requireNonNull(input.batchPast()).containsAnyCopy(message));
     }
-    return message.id().sequence() < successor.sequence()
-        && (batchPast == null || !NamedIds.isNamed(producer) || batchPast.containsAnyCopy(message));
+    CausalPast past = input.pasts().get(context.frontierIndex());
+    return past.containsAnyCopy(message)
+        || (context.hasClientPredecessors()
+            && message.id().producer().high() == producer.high()
+            && input.pasts().get(context.frontierIndex() + 1).containsAnyCopy(message))
+        // Only 0.3.0 and later set the flag, so older batches keep their effect.
+        || (input.batch().header().sideStream()
+            && context.isGapless()
+            && input.gapStarts().implies(past, message.id()));
   }
 }

@@ -135,7 +135,7 @@ public final class RetainedState {
         return joinTrees(left, top, right);
       }
       List<RetainedMessage> messages = List.copyOf(changes.get(index).getValue());
-      messageCount += messages.size() - top.messages.size();
+      messageCount += GapTombstones.isKey(top.subject) ? 0 : messages.size() - top.messages.size();
       byteCount += sumBytes(messages) - sumBytes(top.messages);
       for (RetainedMessage message : messages) {
         nextRank = Math.max(nextRank, message.deliveryRank() + 1);

@@ -57,6 +57,7 @@ public final class RetainedStore implements RetainedSource {
   /** The messages that the base has by a copy that is a duplicate here. */
   private Map<ProducerId, Long> baseMarks = Map.of();
 
+  private Frontier expiredPast = Frontier.EMPTY;
   private Set<String> changedSubjects = new HashSet<>();
   private volatile boolean hasBase;
   private boolean baseSaved = true;
@@ -71,6 +72,7 @@ public final class RetainedStore implements RetainedSource {
       Journal journal,
       Links links,
       RetainedBatches batches,
+      GapStarts gapStarts,
       BatchSource batchSource,
       IntPredicate hasReserve,
       BooleanSupplier isAdopting) {
@@ -79,7 +81,8 @@ public final class RetainedStore implements RetainedSource {
     this.journal = journal;
     this.links = links;
     this.batches = batches;
-    this.applier = new BatchApplier(context.getLog(), streams, journal, batchSource, isAdopting);
+    this.applier =
+        new BatchApplier(context.getLog(), streams, journal, gapStarts, batchSource, isAdopting);
     this.isAdopting = isAdopting;
     this.files = new StateFiles(context.getLog(), journal, batches, hasReserve);
     this.server = new StateServer(context);
@@ -181,7 +184,8 @@ public final class RetainedStore implements RetainedSource {
     }
   }
 
-  public void runCycle() {
+  /** Every message that this server has not delivered follows {@code commonPast}. */
+  public void runCycle(Frontier commonPast) {
     server.tick();
     if (!applying && !isAdopting.getAsBoolean()) {
       updateBase();
@@ -189,6 +193,7 @@ public final class RetainedStore implements RetainedSource {
         requestSaveIfDue();
         serveRequests();
         applyNextDeliveries();
+        expireTombstones(commonPast);
       }
     }
     files.runCycle();
@@ -277,6 +282,7 @@ public final class RetainedStore implements RetainedSource {
       }
     }
     state = base.state();
+    expiredPast = Frontier.EMPTY;
     baseMarks = marks;
     acceptState();
     return true;
@@ -335,6 +341,27 @@ public final class RetainedStore implements RetainedSource {
             startDownload();
           }
         });
+  }
+
+  private void expireTombstones(Frontier commonPast) {
+    if (applying
+        || !batches.unapplied.isEmpty()
+        || commonPast.equals(expiredPast)
+        || !streams.covers(StreamState::getDelivered, commonPast)) {
+      return;
+    }
+    expiredPast = commonPast;
+    if (GapTombstones.hasTombstones(state)) {
+      applying = true;
+      ReplacementRule rule = new ReplacementRule(state, changedSubjects);
+      applier.expireTombstones(
+          commonPast,
+          rule,
+          () -> {
+            applying = false;
+            state = rule.getState();
+          });
+    }
   }
 
   private void requestSaveIfDue() {

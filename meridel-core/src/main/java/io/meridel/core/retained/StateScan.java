@@ -61,6 +61,8 @@ public final class StateScan {
       String subject = messages.getFirst().subject();
       if (!subject.startsWith(range.getKey())) {
         subjects = Collections.emptyIterator();
+      } else if (GapTombstones.isKey(subject)) {
+        subjects = state.iterateFrom(GapTombstones.END_KEY);
       } else if (matchesAny(range.getValue(), subject)) {
         matches.add(messages);
         byteCount += RetainedState.sumBytes(messages);

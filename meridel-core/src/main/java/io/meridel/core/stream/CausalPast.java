@@ -35,7 +35,7 @@ public final class CausalPast {
         || !message.otherCopies().allMatch((stream, sequence) -> !contains(stream, sequence));
   }
 
-  private boolean contains(long stream, long sequence) {
+  public boolean contains(long stream, long sequence) {
     return sequence <= partialPrefixes.getOrDefault(stream, Long.MAX_VALUE);
   }
 

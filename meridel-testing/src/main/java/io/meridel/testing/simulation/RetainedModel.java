@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -31,6 +32,7 @@ final class RetainedModel {
       long sequence,
       boolean deletion,
       boolean afterGap,
+      List<MessageId> impliedGapStarts,
       @Nullable Frontier context,
       Frontier batchPast) {
     boolean replaces(Copy other) {
@@ -40,7 +42,12 @@ final class RetainedModel {
       return other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
           ? other.id.sequence() < id.sequence()
               && (!NamedIds.isNamed(id.producer()) || afterGap || other.isIn(batchPast))
-          : other.isIn(context);
+          : other.isIn(context)
+              || impliedGapStarts.stream()
+                  .anyMatch(
+                      start ->
+                          start.producer().equals(other.id.producer().getNumberingKey())
+                              && other.id.sequence() < start.sequence());
     }
 
     boolean isIn(Frontier clock) {
@@ -49,11 +56,18 @@ final class RetainedModel {
   }
 
   private final VectorClocks clocks = new VectorClocks();
+  private final Map<Long, MessageId> gapStartsByStream = new HashMap<>();
   private final Map<String, List<Copy>> copiesBySubject = new HashMap<>();
 
   void addBatch(Batch batch) {
     BatchHeader header = batch.header();
     Frontier past = clocks.addBatch(header);
+    if (header.firstSequence() == 1 && Stripes.hasSingleProducer(header)) {
+      ProducerRun first = header.runs().getFirst();
+      gapStartsByStream.put(
+          header.stream(),
+          new MessageId(first.producer().getNumberingKey(), first.firstSequence()));
+    }
     if (!header.hasRetained()) {
       return;
     }
@@ -64,6 +78,13 @@ final class RetainedModel {
       int firstIndex =
           header.runs().stream().limit(context.runIndex()).mapToInt(ProducerRun::count).sum();
       Frontier clock = computeClock(trailer.frontiers().get(context.frontierIndex()));
+      List<MessageId> impliedGapStarts =
+          gapStartsByStream.entrySet().stream()
+              .filter(
+                  entry ->
+                      header.sideStream() && context.isGapless() && clock.get(entry.getKey()) > 0)
+              .map(Map.Entry::getValue)
+              .toList();
       for (int offset = 0; offset < run.count(); offset++) {
         reader.advanceTo(firstIndex + offset);
         long sequence = header.firstSequence() + reader.getIndex();
@@ -77,6 +98,7 @@ final class RetainedModel {
                       sequence,
                       reader.getPayloadLength() == 0,
                       header.sideStream() && !context.isGapless(),
+                      impliedGapStarts,
                       run.firstSequence() + offset > context.producerMark() ? clock : null,
                       past.advance(header.stream(), sequence)));
         }

@@ -29,6 +29,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gaps, reused numbers and messages without digests. Each message has a process of its own. */
 class NamedProducerScenarioTest {
@@ -106,27 +108,120 @@ class NamedProducerScenarioTest {
     assertThat(readValues(south)).isEqualTo(readValues(north)).containsExactly("south");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversAgreeOnASubjectAfterAReusedNumberAndAGap(boolean restarts) {
+    Runnable heal = reuseNumberInThreeWaySplit();
+    Frontier release = publishRetained(scenario.getServer("site1-3"), 2, Frontier.EMPTY, "");
+    healWithLateSouthValue(
+        () -> {
+          heal.run();
+          if (restarts) {
+            scenario.runFor(5 * SECOND);
+            restartFromCheckpoint(north);
+          }
+        },
+        release);
+    assertDeliveredCount(3);
+    assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+    scenario.runFor(10 * SECOND);
+    assertThat(simulation.getServers())
+        .as("servers whose tombstones have expired")
+        .allMatch(server -> server.getNode().getRetained().getLatestState().getByteCount() == 0);
+  }
+
+  /** The deletion's token is of a message that is held for the gap after the hold. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionAfterATokenRemovesAHoldBeforeItsGap(boolean restarts) {
+    Runnable heal = splitSites();
+    publishRetained(north, 1, Frontier.EMPTY, "hold");
+    Frontier cancellation = publishNew(south, 2, "cancellation").getToken();
+    publishDeletionAfter(south, cancellation);
+    Runnable forward =
+        scenario.network.dropFrames(
+            (_, frame) ->
+                frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().sideStream()
+                    && transfer.batch().header().hasRetained());
+    heal.run();
+    simulation.waitUntil(
+        "the cancellation is delivered",
+        10 * SECOND,
+        () -> north.getNode().hasDelivered(cancellation));
+    if (restarts) {
+      restartFromCheckpoint(north);
+    }
+    forward.run();
+
+    assertDeliveredCount(3);
+    assertThat(simulation.getServers()).allMatch(server -> readValues(server).isEmpty());
+  }
+
   @Test
   @ExpectedFailure(bug = "K12", message = "the values at the two sites")
-  void serversAgreeOnASubjectAfterAReusedNumberAndAGap() {
-    List<SimulatedServer> pair =
-        List.of(scenario.getServer("site1-3"), scenario.getServer("site2-3"));
-    Runnable healPair = scenario.isolate(pair);
+  void serversAgreeAfterAReusedNumberAGapAndAnotherProducersHeldDeletion() {
+    Runnable heal = reuseNumberInThreeWaySplit();
+    SimulatedServer third = scenario.getServer("site1-3");
+    Frontier cancellation = publishNew(third, 2, "cancellation").getToken();
+    healWithLateSouthValue(heal, publishDeletionAfter(third, cancellation));
+    assertDeliveredCount(4);
+    assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "causal-4", message = "the values after the deletion")
+  void deletionAfterATokenRemovesAnotherProducersHoldBeforeItsGap() {
+    Runnable heal = splitSites();
+    SharedBuffer hold =
+        RetainedBlocks.createEnvelope(
+            createBlock("hold", List.of(RetainedBlocks.MARKER)), RetainedBlocks.Context.EMPTY);
+    awaitOutcome(
+        north,
+        ProducerId.hashName("other"),
+        publisher -> publisher.publish(1, 1, Frontier.EMPTY, hold));
+    publishNew(north, 1, "request");
+    publishDeletionAfter(south, publishNew(south, 2, "cancellation").getToken());
+    heal.run();
+    assertDeliveredCount(4);
+    assertThat(readValues(north)).as("the values after the deletion").isEmpty();
+  }
+
+  /** Stores two values under number 1 where the third server of each site cannot get them. */
+  private Runnable reuseNumberInThreeWaySplit() {
+    Runnable healPair =
+        scenario.isolate(List.of(scenario.getServer("site1-3"), scenario.getServer("site2-3")));
     Runnable healSites =
         scenario.network.cut(
             simulation.getSite(1).subList(0, 2), simulation.getSite(2).subList(0, 2));
     scenario.runFor(5 * SECOND);
     publishRetained(north, 1, Frontier.EMPTY, "north");
     publishRetained(south, 1, Frontier.EMPTY, "south");
-    Frontier release = publishRetained(pair.getFirst(), 2, Frontier.EMPTY, "");
-    healWithLateSouthValue(
-        () -> {
-          healPair.run();
-          healSites.run();
-        },
-        release);
-    assertDeliveredCount(3);
-    assertThat(readValues(south)).as("the values at the two sites").isEqualTo(readValues(north));
+    return () -> {
+      healPair.run();
+      healSites.run();
+    };
+  }
+
+  private Frontier publishDeletionAfter(SimulatedServer server, Frontier token) {
+    SharedBuffer deletion =
+        RetainedBlocks.createEnvelope(
+            createBlock("", List.of(RetainedBlocks.MARKER)),
+            RetainedBlocks.Context.createForResend(token));
+    return awaitOutcome(
+            server,
+            ProducerId.hashName("crew"),
+            publisher -> publisher.publish(1, 1, token, deletion))
+        .getToken();
+  }
+
+  private void restartFromCheckpoint(SimulatedServer server) {
+    ((ProtocolNode) server.getNode()).getParts().retained.rewriteFiles();
+    scenario.runFor(SECOND);
+    ((ProtocolNode) server.getNode()).getParts().retention.baselines.requestCheckpoint(true);
+    scenario.runFor(SECOND);
+    server.losePower();
+    server.start();
   }
 
   /** In a split it cannot prove to be new, so it would stay beside the value. */
@@ -170,10 +265,7 @@ class NamedProducerScenarioTest {
         () -> north.getNode().compareTokens(hold, secondHold) != null);
     assertThat(north.getNode().compareTokens(hold, secondHold)).isEqualTo(CausalOrder.BEFORE);
     assertDeliveredCount(4);
-    ((ProtocolNode) north.getNode()).getParts().retention.baselines.requestCheckpoint(true);
-    scenario.runFor(SECOND);
-    north.losePower();
-    north.start();
+    restartFromCheckpoint(north);
     scenario.runFor(5 * SECOND);
     for (SimulatedServer server : simulation.getServers()) {
       assertThat(server.getNode().compareTokens(release, hold)).isEqualTo(CausalOrder.AFTER);

@@ -90,6 +90,38 @@ class ResendScenarioTest {
     scenario.waitForDelivery(message, south, SECOND);
   }
 
+  @Test
+  @ExpectedFailure(bug = "ordering-1", message = "the first message is held")
+  void firstMessageOfAnOutboxWithoutTokensIsNotHeldInItsOwnIsolatedSite() {
+    splitSites();
+    SimulatedClient client = addNamedClient("site2-1");
+    SentMessage message = client.publish();
+    client.restartWithoutToken(0);
+    waitForOutcomes(client);
+
+    assertThat(message.isHeld()).as("the first message is held").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "record-5", message = "the state after a heal that delivers nothing")
+  void duplicateDoesNotChangeTheState() {
+    SimulatedClient client = addNamedClient("site2-1");
+    scenario.publishAndWait(client);
+    SimulatedClient holder = addClient("site2-1");
+    scenario.waitForDelivery(sendRetained(holder, false), north, SECOND);
+    Runnable heal = splitSites();
+    client.moveTo(north.getFirst());
+    publishRelease(client);
+    client.moveTo(south.getFirst());
+    client.restartWithoutToken(1);
+    waitForOutcomes(client);
+    Map<String, List<SentMessage>> stateInSplit = oracle.readState(south.getFirst());
+
+    heal.run();
+
+    assertThat(finish()).as("the state after a heal that delivers nothing").isEqualTo(stateInSplit);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failoverAcrossASplitWaitsAlthoughTheFirstServerHasNotAnswered(boolean restarts) {
