@@ -12,13 +12,18 @@ the window, for up to 10 s. By reading, so did a subscription with views while i
 
 ## Fix
 
-A subscription paces merges once it has reached the head. Its lag counts from the end of the last flush round for which it waited.
+A subscription paces merges once it has reached the head, or its client has reported lag. Its lag counts from the end of the last flush round for which it waited.
+
+## Failed attempt
+
+Counting only those that have reached the head. A slow filtered subscriber leaves the live reader and gets a new subscription, so the merge of
+[liveness-4](liveness-4-held-backlog-without-deadline.md) overran it in 16 s.
 
 ## Cost
 
-A subscriber that connects during a merge, and is too slow ever to reach the head, is not protected from the backlog.
+An MQTT subscriber reports no lag. It is not protected from the backlog if it connects during a merge and is too slow to reach the head, or once its queue has been full.
 
 ## Tests
 
-`GrantScenarioTest.subscriberThatResumesBehindTheHeadDoesNotPaceTheMerge`, whose merge takes 25 s without the fix, and
-`SubscriptionsTest.waitForFlushRoundIsNotSubscriberLag`.
+`GrantScenarioTest.subscriberThatResumesBehindTheHeadDoesNotPaceTheMerge`, whose merge takes 25 s without the fix.
+`SubscriptionsTest`: `waitForFlushRoundIsNotSubscriberLag` and `subscriptionBehindTheHeadCountsOnceItsClientReportsLag`.

@@ -178,9 +178,12 @@ final class JournalSubscription implements Subscription {
     protectsHistory = false;
   }
 
-  /** Returns whether the subscription has ever read all that was delivered. */
-  boolean hasReachedHead() {
-    return reachedHead;
+  /**
+   * Returns whether a slower merge could reduce the lag: the subscription has been at the head, or
+   * its client has reported that it is the bottleneck.
+   */
+  boolean canPaceMerge() {
+    return reachedHead || reportedLag > 0;
   }
 
   /** Returns the time since the subscription last waited for the end of a flush round. */

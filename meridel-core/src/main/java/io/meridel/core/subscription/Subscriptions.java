@@ -115,7 +115,7 @@ public final class Subscriptions implements HistoryReaders {
         entry.setValue(context.getNow());
       }
       long liveAt = entry.getValue();
-      if (subscription.hasReachedHead()
+      if (subscription.canPaceMerge()
           && liveAt >= mergeStartedAt
           && lag < MAX_MEASURED_LAG
           && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {

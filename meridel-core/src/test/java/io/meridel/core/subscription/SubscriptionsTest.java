@@ -156,6 +156,19 @@ final class SubscriptionsTest {
     assertThat(measureLagAfter(0)).isEqualTo(300 * MILLISECOND);
   }
 
+  /** A slow filtered subscriber leaves the live reader, and continues with a new subscription. */
+  @Test
+  void subscriptionBehindTheHeadCountsOnceItsClientReportsLag() {
+    appendRecord(new JournalRecord.Delivered(List.of(createBatch(1))));
+    Subscription subscription =
+        subscriptions.open(new Subscription.Start.After(Frontier.EMPTY), false);
+    assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
+
+    subscription.reportLag(200 * MILLISECOND);
+
+    assertThat(measureLagAfter(0)).isGreaterThanOrEqualTo(200 * MILLISECOND);
+  }
+
   @Test
   void subscriptionThatWaitsForItsCursorIsNotLive() {
     subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
