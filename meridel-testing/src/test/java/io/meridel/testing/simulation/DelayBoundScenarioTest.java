@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Collections;
 import java.util.HashSet;
@@ -98,6 +99,39 @@ class DelayBoundScenarioTest {
     startTrafficOverNarrowUplink(scenario, "site3-1", MEGABIT * 8 / 10);
 
     checkLatency(scenario, client, "site2-1", 30 * SECOND);
+  }
+
+  @Test
+  void fullLinkBetweenTwoSitesThrottlesTheBulkPublisher() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedServer server = scenario.getServer("site1-1");
+    scenario.network.setCapacity(server, scenario.getServer("site2-1"), 20 * MEGABIT);
+    SimulatedClient app = scenario.startTraffic(server, 20, 1, 0);
+    scenario.startTraffic(server, 50, 40, PAYLOAD_BYTES).setOverloadTimeout(2 * SECOND);
+    scenario.runFor(10 * SECOND);
+
+    checkLatency(scenario, app, "site2-1", 10 * SECOND);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "time-5",
+      message = "timeout after 3000 ms waiting until .* deliver message 41")
+  void chainOfHeldMessagesIsDeliveredPromptlyAfterTheHeal() {
+    Scenario scenario = new Scenario(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(2 * SECOND);
+    SimulatedClient producer = scenario.simulation.addClient(scenario.getServer("site1-1"));
+    SentMessage message = scenario.publishAndWait(producer);
+    for (int move = 1; move <= 40; move++) {
+      producer.restartWithoutToken(0);
+      producer.moveTo(scenario.simulation.getSite(1 + move % 2).getFirst());
+      message = scenario.publishAndWait(producer);
+    }
+
+    heal.run();
+
+    scenario.waitForDelivery(message, scenario.simulation.getServers(), 3 * SECOND);
   }
 
   @Test

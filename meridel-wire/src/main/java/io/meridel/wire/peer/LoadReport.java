@@ -52,7 +52,8 @@ public record LoadReport(
     List<Lags> lags = listLags(sites, ownSource);
     return new LoadReport(
         new Lags(
-            selectMedian(lags, Lags::lagMillis),
+            // The lower median of two sites would be the own one, which is behind no link.
+            selectHighest(lags, Lags::lagMillis, lags.size() == 2 ? 1 : lags.size() / 2 + 1),
             Math.max(
                 selectCommon(lags, Lags::busyLagMillis), ownSite.getLags(ownSource).siteLagMillis),
             0,
