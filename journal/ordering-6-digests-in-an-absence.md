@@ -33,8 +33,20 @@ leaves the log to unnamed sends and to the other side's digests.
 A pair that is cut off from all custodians can meet a late copy of any number, with other producers' messages behind it in its stream. To deliver each
 content exactly once, it needs that number's digest, or must stop the stream. So a server keeps something for each message, or P10 and P11 are given up.
 
-A single absent server looks easier, since it can acknowledge nothing alone. But it can add a server, or return with a sealed batch that is then
-acknowledged. Others that had expired that number would drop the message as a duplicate. Neither variant was built.
+## The attempt for one absent server
+
+A single absent server can acknowledge nothing alone, so a prototype expired digests as soon as all other servers were in the view. `absenceRefusesNoNamedSendWhileCustodyFits`
+passed with it. But a sequencer that is cut off can have sealed a batch that only it has. On its return that message was acknowledged, and 8 of 9 servers dropped
+it as a duplicate. The prototype was undone, and that case is now a test. These repairs of it were designed, and none was built:
+
+| Repair | What remains |
+|---|---|
+| Keep the digests around each name's number at the start of the absence | The absent server can have sealed a held message of any higher number. Each later contact opens another range. |
+| No server becomes the second copy of a batch with an expired number | The sequencer must give up an intact batch and all behind it, also after a restart, which needs an answer from every server. A wiped or added server knows no expired numbers, and would still acknowledge. |
+| The returning side, which sees every digest, publishes which of its messages are duplicates | Its streams are held everywhere until it has delivered the whole backlog, and for ever if it is wiped first. |
+| Publish old digests as a batch in custody, and fetch that for a late copy | That batch becomes stable before the late copy is delivered. Keeping it longer stops the release of custody that a merge of full logs needs. |
+
+Each also needs expiry as a replicated record, or the returning server has no space for the backlog's digests. This is no proof that a fix is impossible. The second looks the most promising.
 
 ## Still open
 
@@ -48,5 +60,5 @@ its peers', or a merge of more than two full sides, can still lack the space; `l
 ## Tests
 
 `DigestStorageTest`, `DigestScenarioTest.digestsOfAnAbsenceStopOnlyNamedSends` and `sidesThatAreFullOfDigestsMerge`.
-`absenceRefusesNoNamedSendWhileCustodyFits` is expected to fail. `RefusalScenarioTest.spaceForMergingProducerMarksCausesNoRefusal` adds
+`messageThatOnlyAnAbsentServerSealedIsDeliveredBesideItsRival` fails with the prototype. `absenceRefusesNoNamedSendWhileCustodyFits` is expected to fail. `RefusalScenarioTest.spaceForMergingProducerMarksCausesNoRefusal` adds
 marks of further producers, to reach the size that its digests had, and `SegmentedLogTest` expects 5 bytes for each dropped digest.

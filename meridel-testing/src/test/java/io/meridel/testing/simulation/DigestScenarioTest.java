@@ -1,6 +1,7 @@
 package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.Publisher;
@@ -8,7 +9,10 @@ import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageDigests;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +100,40 @@ class DigestScenarioTest {
         .isFalse();
   }
 
+  /** An expiry that waits only for the present servers takes the late message for a duplicate. */
+  @Test
+  void messageThatOnlyAnAbsentServerSealedIsDeliveredBesideItsRival() {
+    Scenario scenario = createScenario(1, 9, 2 * BUDGET_BYTES);
+    scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site1-1")));
+    SimulatedServer absent =
+        scenario.simulation.getServers().stream()
+            .filter(server -> server.getStatus().roles().contains("sequencer"))
+            .findFirst()
+            .orElseThrow();
+    SimulatedServer present = scenario.simulation.getServersExcept(List.of(absent)).getFirst();
+    List<Publisher.Stored> lateOutcomes = new ArrayList<>();
+    Runnable heal = scenario.isolate(List.of(absent));
+    publishNumbers(absent, 1, 1, "late", lateOutcomes);
+    scenario.runFor(3 * SECOND);
+    List<Publisher.Stored> outcomes = new ArrayList<>();
+    for (int run = 0; run < 200; run++) {
+      publishNumbers(present, 1 + run * RUN_MESSAGE_COUNT, RUN_MESSAGE_COUNT, "", outcomes);
+      int runCount = run + 1;
+      scenario.simulation.waitUntil(
+          "the run is stored", 5 * SECOND, () -> outcomes.size() == runCount);
+    }
+    scenario.runFor(3 * SECOND);
+
+    heal.run();
+    scenario.runFor(20 * SECOND);
+
+    assertThat(lateOutcomes).hasSize(1);
+    assertThat(
+            scenario.simulation.getServers().stream()
+                .map(server -> server.getStatus().deliveredCount()))
+        .containsOnly(200L * RUN_MESSAGE_COUNT + 2);
+  }
+
   /** The digests of short names never expire. */
   @Test
   void logThatIsFullOfDigestsRefusesAndDeliversAllThatItStored() {
@@ -143,6 +181,43 @@ class DigestScenarioTest {
           "the run has an outcome", 20 * SECOND, () -> !client.hasPendingMessages());
     }
     return messages;
+  }
+
+  private static void publishNumbers(
+      SimulatedServer server,
+      long firstSequence,
+      int count,
+      String payload,
+      List<Publisher.Stored> outcomes) {
+    ProducerId name = ProducerId.hashName("yard");
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    for (int index = 0; index < count; index++) {
+      builder.add("t", List.of(), payload.getBytes(UTF_8));
+    }
+    SharedBuffer block = builder.build();
+    Publisher.Listener listener =
+        new Publisher.Listener() {
+          @Override
+          public void onStored(Publisher.Stored stored) {
+            outcomes.add(stored);
+          }
+
+          @Override
+          public void onRefused(long sequence, RefusalReason reason) {
+            throw new AssertionError("message " + sequence + " was refused: " + reason);
+          }
+        };
+    Objects.requireNonNull(server.getProcess())
+        .execute(
+            () ->
+                server
+                    .getNode()
+                    .openPublisher(name, listener)
+                    .publishNamed(
+                        MessageDigests.computeRuns(name, firstSequence, block),
+                        SendHistory.NEVER_SENT,
+                        Frontier.EMPTY,
+                        block));
   }
 
   private static List<RefusalReason> publishWithGap(Scenario scenario, SimulatedServer server) {
