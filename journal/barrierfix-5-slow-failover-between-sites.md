@@ -8,6 +8,7 @@
 
 **Fix.** The check asks each server of that site by itself, and a query avoids a site link that is not responsive.
 
-**Result.** In the tester's script, six kills gave 1,103, 504, 481, 367, 712 and 366 ms, and no message was held. The script's limit is 1 s, so its first kill still fails it. All servers and the client shared 3 cores.
+**Result.** In the tester's script, six kills gave 1,103, 504, 481, 367, 712 and 366 ms, and no message was held. The script's limit is 1 s, so that run failed. A later one passed with 353, 583, 154, 120, 333 and 142 ms, and a failover inside the site then took 153 to 675 ms.
+All servers and the client shared 3 cores. The slow kill was not traced.
 
 **Test.** `ResendScenarioTest.failoverToAnotherSiteDoesNotWaitForAViewChange`.
