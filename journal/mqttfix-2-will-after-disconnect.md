@@ -6,8 +6,11 @@
 
 **Cause.** The removal of a will is a session record, which needs a second server.
 
-**Fix.** While a removal is late, the server journals its epoch locally, and the next start drops all wills up to that epoch. A stop waits up to 2 s for removals.
+**Fix.** While a removal is late, the server journals its epoch locally, and the next start drops that will (`WillWithdrawals`). A stop waits up to 2 s for removals.
 
-**Cost.** Older wills of other clients are lost in that case. A crash within about 0.1 s of a DISCONNECT can still leave its will.
+The first version journaled only the highest epoch, and so lost the older wills of other clients. A server that is alone also queued two records for each connection with a will, without a bound. It now keeps such
+a will in memory, and stores it once it can.
 
-**Test.** `WillTest.willThatWasWithdrawnWithoutASecondServerStaysWithdrawn`.
+**Cost.** A crash within about 0.1 s of a DISCONNECT can still leave its will.
+
+**Test.** `WillTest.willThatWasWithdrawnWithoutASecondServerStaysWithdrawn`, and `withdrawalWithoutASecondServerKeepsAnOlderWill`, which fails with the first version.

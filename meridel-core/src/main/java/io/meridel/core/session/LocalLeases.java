@@ -100,7 +100,11 @@ final class LocalLeases {
   }
 
   void apply(SessionUpdate.Outcome outcome) {
-    wills.apply(outcome);
+    apply(outcome, true);
+  }
+
+  private void apply(SessionUpdate.Outcome outcome, boolean delivered) {
+    wills.apply(outcome, delivered);
     if (outcome.accepted()) {
       revokeBelow(outcome.key(), outcome.epoch());
     }
@@ -180,7 +184,7 @@ final class LocalLeases {
     /** Whether the attempt is stored, or need not be. */
     private boolean announced;
 
-    /** Whether a record of this lease makes its outcome matter to the log. */
+    /** Whether the attempt has a record, which one of its outcome must follow. */
     private boolean outcomeRequired;
 
     private boolean historyChecked;
@@ -463,7 +467,7 @@ final class LocalLeases {
       if (outcomeRequired) {
         writer.add(account, outcome, _ -> {});
       }
-      apply(outcome);
+      apply(outcome, false);
     }
 
     @Override
@@ -653,7 +657,6 @@ final class LocalLeases {
       present = true;
       presence.addConnection(request, () -> presenceRecorded = true);
       if (unstoredWill != null) {
-        outcomeRequired |= !request.keyGenerated() && writer.canWrite(account);
         will = wills.add(key, epoch, unstoredWill, () -> unstoredWill = null);
       }
       writing = true;

@@ -5,18 +5,17 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The wills of this server's connections. A will is in the log, and this server's checkpoints keep
@@ -29,14 +28,6 @@ public final class Wills {
 
   private static final long MAX_BYTES = 32 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-
-  /**
-   * A removal needs a second server. While one is late, this local value voids the wills up to its
-   * epoch.
-   */
-  private static final String VOID_EPOCH_KEY = "wills/void-epoch";
-
-  private static final long WITHDRAWAL_TIMEOUT_MICROS = 100 * Context.MILLISECOND;
 
   private final Context context;
   private final SessionEnvironment environment;
@@ -52,15 +43,13 @@ public final class Wills {
           Comparator.comparingLong((Will will) -> will.dueAtMicros)
               .thenComparingLong(will -> will.record.epoch()));
 
-  /** When each will whose removal is not yet stored was withdrawn, by epoch. */
-  private final TreeMap<Long, Long> withdrawalTimes = new TreeMap<>();
+  /** The wills that are only in memory until the log can take them. */
+  private final Set<Will> unstoredWills = new LinkedHashSet<>();
 
+  private final WillWithdrawals withdrawals;
   private Runnable onWithdrawalsStored = () -> {};
-
-  /** What earlier starts have left under {@link #VOID_EPOCH_KEY}. Null until it is first read. */
-  private @Nullable Long inheritedVoidEpoch;
-
-  private long voidEpoch;
+  private boolean inheritedWithdrawalsChecked;
+  private long storeAttemptedAtMicros;
   private Consumer<Will> orphanListener = _ -> {};
 
   /** Tells the records of this start from those of earlier ones. */
@@ -69,7 +58,7 @@ public final class Wills {
   /** One connection's will, whose content the node does not interpret. */
   public final class Will {
     private final SessionUpdate.Will record;
-    private final boolean stored;
+    private boolean stored;
     private Runnable onDue = () -> {};
     private Runnable onEnded = () -> {};
     private long dueAtMicros;
@@ -112,11 +101,8 @@ public final class Wills {
     public void remove() {
       if (!ended && stored) {
         long epoch = record.epoch();
-        withdrawalTimes.put(epoch, context.getNow());
-        writer.add(record.key().user(), record.createRemoval(), _ -> withdrawalTimes.remove(epoch));
-        if (!canPublish()) {
-          updateVoidEpoch();
-        }
+        withdrawals.add(epoch);
+        writer.add(record.key().user(), record.createRemoval(), _ -> withdrawals.remove(epoch));
       }
       end();
     }
@@ -135,6 +121,7 @@ public final class Wills {
         willsByKey.computeIfPresent(
             record.key(), (_, wills) -> wills.remove(this) && wills.isEmpty() ? null : wills);
         scheduled.remove(this);
+        unstoredWills.remove(this);
         quota.charge(record.key().user(), -computeStoredBytes());
         onEnded.run();
       }
@@ -154,6 +141,24 @@ public final class Wills {
       }
     }
 
+    /** A server that is alone queues no record, since nothing bounds that queue. */
+    private boolean tryStore(Runnable onStored) {
+      String user = record.key().user();
+      stored =
+          environment.findSendBlockReason() != RefusalReason.NO_SECOND_SERVER
+              && writer.canWrite(user)
+              && quota.hasFreeBytes(user, 1);
+      if (stored) {
+        quota.charge(user, computeStoredBytes());
+        writer.add(user, record, _ -> onStored.run());
+      }
+      return stored;
+    }
+
+    private boolean isWithdrawnOrphan() {
+      return isOrphan() && withdrawals.isJournaled(record.epoch());
+    }
+
     private boolean isOrphan() {
       return record.startId() != startId;
     }
@@ -169,6 +174,7 @@ public final class Wills {
     this.context = context;
     this.environment = environment;
     this.writer = writer;
+    withdrawals = new WillWithdrawals(context, environment);
     attempts = new ConnectAttempts(context);
     quota = new UserQuota(() -> Math.min(MAX_BYTES, environment.getBudgetBytes() / BUDGET_DIVISOR));
   }
@@ -182,20 +188,19 @@ public final class Wills {
   /** Runs {@code action} once the log has the removal of each withdrawn will. */
   public void runWhenWithdrawalsStored(Runnable action) {
     onWithdrawalsStored = action;
-    updateVoidEpoch();
+    flushWithdrawals();
   }
 
-  /** Runs {@code onStored} at once if the user's quotas leave the will only in memory. */
+  /** Runs {@code onStored} at once if the will cannot be stored yet. */
   Will add(SessionKey key, long epoch, byte[] content, Runnable onStored) {
     if (startId == Ids.NONE) {
       startId = context.generateId();
     }
     SessionUpdate.Will record =
         new SessionUpdate.Will(key, epoch, context.getSelfId(), startId, content);
-    Will will = put(record, writer.canWrite(key.user()) && quota.hasFreeBytes(key.user(), 1));
-    if (will.stored) {
-      writer.add(key.user(), record, _ -> onStored.run());
-    } else {
+    Will will = put(record, false);
+    if (!will.tryStore(onStored)) {
+      unstoredWills.add(will);
       onStored.run();
     }
     return will;
@@ -217,14 +222,15 @@ public final class Wills {
     attempts.add(attempt);
   }
 
-  void apply(SessionUpdate.Outcome outcome) {
+  /** {@code delivered} is false for the outcome of a lease of this server, which may have no record. */
+  void apply(SessionUpdate.Outcome outcome, boolean delivered) {
     attempts.remove(outcome.key(), outcome.epoch());
     if (!outcome.accepted()) {
       return;
     }
     for (Will will : listWills(outcome.key(), epoch -> epoch < outcome.epoch())) {
       // A replay of the log has the outcome that ends an orphan, but may have a will after it.
-      if (will.isOrphan()) {
+      if (will.isOrphan() && delivered) {
         will.end();
       } else {
         will.remove();
@@ -243,13 +249,20 @@ public final class Wills {
 
   void tick() {
     attempts.removeExpired();
-    updateVoidEpoch();
+    flushWithdrawals();
+    if (!inheritedWithdrawalsChecked && canPublish() && environment.isViewWhole()) {
+      checkInheritedWithdrawals();
+    }
+    if (context.getAge(storeAttemptedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
+      storeAttemptedAtMicros = context.getNow();
+      unstoredWills.removeIf(will -> will.tryStore(() -> {}));
+    }
     while (!scheduled.isEmpty()
         && scheduled.first().dueAtMicros <= context.getNow()
         && canPublish()) {
       Will will = scheduled.removeFirst();
-      if (will.isOrphan() && will.record.epoch() <= getInheritedVoidEpoch()) {
-        will.complete();
+      if (will.isWithdrawnOrphan()) {
+        will.remove();
         continue;
       } else if (will.isOrphan() && !environment.isViewWhole()) {
         // Its client has had the whole downtime to connect to any of the absent servers.
@@ -299,28 +312,26 @@ public final class Wills {
         .toList();
   }
 
-  private long getInheritedVoidEpoch() {
-    if (inheritedVoidEpoch == null) {
-      String text = environment.findLocalValue(VOID_EPOCH_KEY);
-      inheritedVoidEpoch = text == null ? 0 : Long.parseLong(text);
-      voidEpoch = inheritedVoidEpoch;
+  private void flushWithdrawals() {
+    withdrawals.flush(!canPublish());
+    if (!withdrawals.hasPending()) {
+      onWithdrawalsStored.run();
     }
-    return inheritedVoidEpoch;
   }
 
-  private void updateVoidEpoch() {
-    boolean late =
-        !withdrawalTimes.isEmpty()
-            && (!canPublish()
-                || context.getAge(Collections.min(withdrawalTimes.values()))
-                    > WITHDRAWAL_TIMEOUT_MICROS);
-    long epoch = Math.max(getInheritedVoidEpoch(), late ? withdrawalTimes.lastKey() : 0);
-    if (epoch != voidEpoch) {
-      voidEpoch = epoch;
-      environment.storeLocalValue(VOID_EPOCH_KEY, Long.toString(epoch));
-    }
-    if (withdrawalTimes.isEmpty()) {
-      onWithdrawalsStored.run();
+  /** An earlier start may have stored such a removal after all, or never the will itself. */
+  private void checkInheritedWithdrawals() {
+    inheritedWithdrawalsChecked = true;
+    if (withdrawals.hasInherited()) {
+      environment.awaitSites(
+          _ -> true,
+          passed -> {
+            inheritedWithdrawalsChecked = passed;
+            if (passed) {
+              listWills(Will::isWithdrawnOrphan).forEach(Will::remove);
+              withdrawals.removeInherited();
+            }
+          });
     }
   }
 

@@ -68,6 +68,46 @@ class WillTest {
   }
 
   @Test
+  void withdrawalWithoutASecondServerKeepsAnOlderWill() throws IOException {
+    LocalCluster cluster = harness.start(1, 2);
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "older", 0);
+      Mqtt5BlockingClient withdrawn = connect(clients, "site1-1", "withdrawn", 0);
+      connect(clients, "site1-1", "later", 2);
+      cluster.killServers("site1-2");
+      cluster.waitForView("site1-1", TIMEOUT);
+      withdrawn.disconnect();
+      ProcessCluster.terminateServer(cluster, "site1-1");
+      cluster.startServers("site1");
+
+      List<String> wills = harness.collectPayloads("site1-2", "will/#");
+      waitUntil("the delayed will is delivered", () -> wills.contains("later"));
+      assertThat(wills).containsExactly("older", "later");
+    }
+  }
+
+  @Test
+  void willOfAClientOfALoneServerIsStoredOnceASecondReturns() throws IOException {
+    LocalCluster cluster = harness.start(1, 2);
+    cluster.killServers("site1-2");
+    cluster.waitForView("site1-1", TIMEOUT);
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "alone", 0);
+      cluster.startServers("site1-2");
+      cluster.waitForView("site1", TIMEOUT);
+      // The server retries once a second, and stores its wills in order.
+      ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
+      connect(clients, "site1-1", "later", 2);
+      cluster.killServers("site1-1");
+      cluster.startServers("site1-1");
+
+      List<String> wills = harness.collectPayloads("site1-2", "will/#");
+      waitUntil("the delayed will is delivered", () -> wills.contains("later"));
+      assertThat(wills).containsExactly("alone", "later");
+    }
+  }
+
+  @Test
   void restartedSitePublishesNoWillOfAClientThatIsAtAnUnreachableSite() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     try (StockClients clients = new StockClients(cluster)) {
