@@ -6,15 +6,15 @@
 
 **Cause.** Nothing fenced a QoS 1 message, and its resend had another id.
 
-**Fix.** In a persistent session, a QoS 1 run waits until a witness confirms the lease. In a clean session, the first QoS 1 or 2 run after a pause waits for the barrier of a CONNECT (`PauseChecks`).
+**Fix.** In a persistent session, a QoS 1 run waits until a witness confirms the lease. In a clean session, runs wait after a pause until the server has what its previous view has (`PauseBarrier`).
 That delivers the outcome of a later connection, and the run is then dropped. Stored ids for retained QoS 1 messages were tried and undone: see [mqttfix-1](mqttfix-1-older-value-returned.md).
 
 **Cost.** A round trip to a witness before each QoS 1 run of a persistent session. One publisher with a window of 20 ran at 129 to 363 msg/s against 527 to 799 before, with the other changes to sessions, in one run on an overloaded machine.
-After a pause of 0.4 s, a clean session's next such message waits for as long as its CONNECT would be refused, and at least for a round trip to the farthest site.
+After a pause of 0.4 s, the messages of clean sessions wait for the links and a round trip to the farthest site, and at most for 10 s.
 
 **Test.** `QosOrderTest.persistentSessionStoresNoHoldAfterItsRelease` and `cleanSessionStoresNoHoldAfterItsRelease` fail without the fixes. `cutOffServersStoreNoHoldAfterItsRelease` is expected to fail.
 
-**Open.** A run that was already being stored, and a clean session's message at a server that is cut off or whose clock omits the pause. The late copy is a repeat, which QoS 1 allows, but it can follow the release.
+**Open.** A run that was already being stored, and a clean session's message at a server that is cut off whose clock omits the pause, or that needs over 10 s to catch up. The late copy is a repeat, which QoS 1 allows, but it can follow the release.
 
 **Why no fix is complete.** Two servers that have stored a message B must deliver it (P2, P10), and the other side must deliver B's resend and its successor C. At the heal the first copy follows C there,
 unless it is a duplicate by its id. Cancelling it by a record fails, since the first side has delivered it before that record (P7). So the resend needs the id of the first copy.

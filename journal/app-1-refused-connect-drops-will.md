@@ -8,7 +8,7 @@
 
 **Fix.** These are now three steps of `LocalLeases`.
 
-1. `Attempt` is published at once. It only makes a due will wait.
+1. `Attempt` is published at once. It only makes a due will and the old connection's messages wait.
 2. A revocation, a claim or a write follows once the barrier has passed, the quota has space and the session's quorums have answered a query.
 3. `Outcome` follows CONNACK or the close. Only an accepted one ends wills, and connections that have no stored session.
 

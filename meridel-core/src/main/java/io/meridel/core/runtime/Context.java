@@ -53,8 +53,13 @@ public final class Context {
   }
 
   public void setTime(long monotonicMicros, long wallMillis) {
-    this.now = monotonicMicros - originMicros;
+    this.now = toNodeTime(monotonicMicros);
     this.wallMillis = wallMillis;
+  }
+
+  /** Converts a time of the caller's clock. Thread-safe. */
+  public long toNodeTime(long monotonicMicros) {
+    return monotonicMicros - originMicros;
   }
 
   /** Returns the node's monotonic time in microseconds. */

@@ -191,7 +191,7 @@ public final class ClientSessions implements SessionStore {
       switch (SessionUpdate.CODEC.decode(update)) {
         case SessionUpdate.Attempt attempt -> {
           highestEpoch = Math.max(highestEpoch, attempt.epoch());
-          wills.apply(attempt);
+          leases.apply(attempt);
         }
         case SessionUpdate.Outcome outcome -> {
           highestEpoch = Math.max(highestEpoch, outcome.epoch());

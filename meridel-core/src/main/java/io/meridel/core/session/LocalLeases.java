@@ -35,7 +35,7 @@ final class LocalLeases {
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
   private final Wills wills;
-  private final PauseChecks pauseChecks;
+  private final PublishGates gates;
   private final HolderQueries holderQueries;
   private final Function<SessionKey, @Nullable ReadPosition> positions;
   private final Consumer<SessionKey> onWritingEnded;
@@ -79,7 +79,9 @@ final class LocalLeases {
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
     this.wills = wills;
-    pauseChecks = new PauseChecks(context, environment, mergeBarrier);
+    gates =
+        new PublishGates(
+            context, wills.getAttempts(), new PauseBarrier(context, roster, environment));
     this.holderQueries = holderQueries;
     this.positions = positions;
     this.onWritingEnded = onWritingEnded;
@@ -99,6 +101,11 @@ final class LocalLeases {
     return writerCounts.containsKey(key);
   }
 
+  void apply(SessionUpdate.Attempt attempt) {
+    wills.getAttempts().add(attempt);
+    forEachLeaseBelow(attempt.key(), attempt.epoch(), lease -> lease.gate.update());
+  }
+
   void apply(SessionUpdate.Outcome outcome) {
     apply(outcome, true);
   }
@@ -106,6 +113,7 @@ final class LocalLeases {
   private void apply(SessionUpdate.Outcome outcome, boolean delivered) {
     wills.apply(outcome, delivered);
     if (outcome.accepted()) {
+      forEachLeaseBelow(outcome.key(), outcome.epoch(), lease -> lease.gate.supersede());
       revokeBelow(outcome.key(), outcome.epoch());
     }
   }
@@ -114,8 +122,13 @@ final class LocalLeases {
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
+  private void forEachLeaseBelow(SessionKey key, long epoch, Consumer<Lease> action) {
+    leasesByKey.getOrDefault(key, List.of()).stream()
+        .filter(lease -> lease.epoch < epoch)
+        .forEach(action);
+  }
+
   void fenceBelow(SessionKey key, long epoch) {
-    revokeBelow(key, epoch);
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.fenceIfBelow(epoch));
   }
 
@@ -145,7 +158,7 @@ final class LocalLeases {
     while (!unannounced.isEmpty() && !environment.hasRecentPause()) {
       unannounced.remove().announce();
     }
-    pauseChecks.tick();
+    gates.tick();
     undecided.removeIf(Lease::tryDecide);
     RefusalReason blockReason = environment.findSendBlockReason();
     if (blockReason != null && context.getAge(checkedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
@@ -179,7 +192,7 @@ final class LocalLeases {
     private final QuorumCheck probe = new QuorumCheck();
 
     private final QuorumCheck claimCheck = new QuorumCheck();
-    private final PauseChecks.Check pauseCheck;
+    private final PublishGates.Gate gate;
 
     /** Whether the attempt is stored, or need not be. */
     private boolean announced;
@@ -230,7 +243,7 @@ final class LocalLeases {
       this.account = request.mayPublish() ? SessionWriter.PUBLISHER_ACCOUNT : key.user();
       this.epoch = epoch;
       this.listener = listener;
-      pauseCheck = pauseChecks.createCheck(request);
+      gate = gates.createGate(request, epoch, listener::onSuperseded);
     }
 
     /** A server that cannot store records still serves the connections that need none. */
@@ -255,7 +268,7 @@ final class LocalLeases {
         return;
       }
       SessionUpdate.Attempt attempt = new SessionUpdate.Attempt(key, epoch);
-      wills.apply(attempt);
+      apply(attempt);
       announced = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
       if (!announced) {
         announced = environment.findSendBlockReason() != null && !needsRecords();
@@ -357,7 +370,7 @@ final class LocalLeases {
     void revokeIfBelow(long laterEpoch) {
       if (epoch < laterEpoch && !ended) {
         ended = true;
-        pauseCheck.markRevoked();
+        gate.startHandover();
         listener.onRevoked();
       }
     }
@@ -370,8 +383,9 @@ final class LocalLeases {
     }
 
     void fenceIfBelow(long laterEpoch) {
-      revokeIfBelow(laterEpoch);
       if (epoch < laterEpoch && !fenced) {
+        gate.supersede();
+        revokeIfBelow(laterEpoch);
         fenced = true;
         if (unconfirmedCount > 0) {
           listener.onSuperseded();
@@ -437,20 +451,13 @@ final class LocalLeases {
     }
 
     @Override
-    public boolean isCurrent(long nowMicros) {
-      return pauseCheck.isCurrent(nowMicros);
+    public boolean isCurrent(long monotonicMicros) {
+      return gate.isOpen(context.toNodeTime(monotonicMicros));
     }
 
     @Override
     public void confirmCurrent(Runnable action) {
-      pauseCheck.runWhenCurrent(
-          () -> {
-            if (pauseCheck.wasRevokedAfterPause()) {
-              listener.onSuperseded();
-            } else {
-              action.run();
-            }
-          });
+      gate.runWhenOpen(action);
     }
 
     @Override
@@ -500,7 +507,7 @@ final class LocalLeases {
       ended = true;
       fenced = true;
       reportOutcome(false);
-      pauseCheck.close();
+      gate.close();
       undecided.remove(this);
       if (mergeCheck != null) {
         mergeCheck.close();

@@ -24,12 +24,15 @@ public interface SessionLease {
    */
   void confirmOwnership(Frontier token, Runnable action);
 
-  /** Thread-safe. Returns whether {@link #confirmCurrent} would not wait. */
-  boolean isCurrent(long nowMicros);
+  /**
+   * Thread-safe. Returns whether {@link #confirmCurrent} would not wait, at a time of the caller's
+   * clock.
+   */
+  boolean isCurrent(long monotonicMicros);
 
   /**
-   * Runs {@code action} unless the client has connected again during a pause of this server. For a
-   * lease that is not persistent. Actions run in order.
+   * Runs {@code action} once the client is known to have no later connection, or that waits for
+   * this one. Actions run in order, and {@link Listener#onSuperseded} replaces them otherwise.
    */
   void confirmCurrent(Runnable action);
 

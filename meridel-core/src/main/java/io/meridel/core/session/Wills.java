@@ -218,11 +218,13 @@ public final class Wills {
     }
   }
 
-  void apply(SessionUpdate.Attempt attempt) {
-    attempts.add(attempt);
+  ConnectAttempts getAttempts() {
+    return attempts;
   }
 
-  /** {@code delivered} is false for the outcome of a lease of this server, which may have no record. */
+  /**
+   * {@code delivered} is false for the outcome of a lease of this server, which may have no record.
+   */
   void apply(SessionUpdate.Outcome outcome, boolean delivered) {
     attempts.remove(outcome.key(), outcome.epoch());
     if (!outcome.accepted()) {

@@ -215,8 +215,17 @@ final class InboundFlow implements PublishSession.Listener {
       waitingRuns.add(run);
       if (run.kind == Kind.RECORDED && !run.needsFirstToken) {
         blockUntilRecorded(run);
-      } else if (run.kind == Kind.UNNAMED && !run.needsFirstToken && !run.acks.isEmpty()) {
-        blockUntilConfirmed(run);
+      } else if (run.kind == Kind.UNNAMED
+          && !run.needsFirstToken
+          && !run.acks.isEmpty()
+          && recorder.isPersistent()) {
+        // After a pause, the socket can hold a message that the client has resent elsewhere.
+        run.blockCount++;
+        recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
+      }
+      if (!run.isNamed() && !recorder.isCurrent()) {
+        run.blockCount++;
+        recorder.runWhenCurrent(() -> unblock(run));
       }
       publishWaitingRuns();
     }
@@ -511,17 +520,6 @@ final class InboundFlow implements PublishSession.Listener {
     if (recorder.isPersistent()) {
       run.blockCount++;
       recorder.runWhenStored(() -> unblock(run));
-    }
-  }
-
-  /** After a pause, the socket can hold a message that the client has resent elsewhere. */
-  private void blockUntilConfirmed(InboundRun run) {
-    if (recorder.isPersistent()) {
-      run.blockCount++;
-      recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
-    } else if (recorder.mayHavePaused()) {
-      run.blockCount++;
-      recorder.runWhenCurrent(() -> unblock(run));
     }
   }
 

@@ -163,12 +163,12 @@ final class SessionRecorder {
     }
   }
 
-  /** Returns whether a session that is not persistent must call {@link #runWhenCurrent}. */
-  boolean mayHavePaused() {
-    return !Objects.requireNonNull(lease).isCurrent(loop.getMonotonicMicros());
+  /** Returns whether {@link #runWhenCurrent} can be skipped. */
+  boolean isCurrent() {
+    return Objects.requireNonNull(lease).isCurrent(loop.getMonotonicMicros());
   }
 
-  /** Runs {@code action} unless the client has connected again during a pause of this server. */
+  /** See {@link SessionLease#confirmCurrent}. */
   void runWhenCurrent(Runnable action) {
     callLease(target -> target.confirmCurrent(() -> Tasks.post(executor, action)));
   }

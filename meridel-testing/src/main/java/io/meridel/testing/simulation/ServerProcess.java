@@ -357,7 +357,7 @@ final class ServerProcess implements NodeListener {
         });
   }
 
-  private long getMonotonicMicros() {
+  long getMonotonicMicros() {
     return environment.getNowMicros() - startMicros;
   }
 }

@@ -16,6 +16,7 @@ import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -505,6 +506,72 @@ class ClientSessionScenarioTest {
 
     assertThat(live.revoked).isFalse();
     assertThat(live.write("next")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldConnectionPublishesNothingOnceALaterOneIsGranted(boolean persistent) {
+    Scenario scenario = new Scenario(2, 3);
+    SessionLease.Request request = new SessionLease.Request(KEY, false, persistent, false);
+    Connection old = new Connection(scenario, "site1-1", request);
+    new Connection(scenario, "site2-1", request);
+    AtomicBoolean published = new AtomicBoolean();
+    old.execute(() -> old.getLease().confirmCurrent(() -> published.set(true)));
+    scenario.runFor(SECOND);
+
+    assertThat(published).isFalse();
+    assertThat(old.outcome).isEqualTo("superseded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseDelaysNoConnectedClientUntilAMergeEnds(boolean pausedInMerge) {
+    Scenario scenario = new Scenario(2, 3);
+    SessionLease.Request request = new SessionLease.Request(KEY, false, false, false);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    scenario.runFor(3 * SECOND);
+    connectClean(scenario, "site2-1", KEY.clientId());
+    Connection connection = new Connection(scenario, "site1-1", request);
+    withholdBacklog(scenario, "site2");
+    if (pausedInMerge) {
+      heal.run();
+      scenario.runFor(3 * SECOND);
+    }
+    Runnable resume = connection.server.pause();
+    scenario.runFor(SECOND);
+    resume.run();
+    if (!pausedInMerge) {
+      scenario.runFor(5 * SECOND);
+      heal.run();
+      scenario.runFor(3 * SECOND);
+    }
+    AtomicBoolean published = new AtomicBoolean();
+    connection.execute(() -> connection.getLease().confirmCurrent(() -> published.set(true)));
+
+    scenario.simulation.waitUntil("the message may be published", 2 * SECOND, published::get);
+  }
+
+  @Test
+  void pausedServerWaitsForItsLinksBeforeItPublishes() {
+    Scenario scenario = new Scenario(1, 3);
+    SessionLease.Request request = new SessionLease.Request(KEY, false, false, false);
+    Connection old = new Connection(scenario, "site1-1", request);
+    ServerProcess process = Objects.requireNonNull(old.server.getProcess());
+    assertThat(old.getLease().isCurrent(process.getMonotonicMicros())).isTrue();
+    Runnable resume = old.server.pause();
+    Runnable heal = scenario.isolate(List.of(old.server));
+    scenario.runFor(2 * SECOND);
+    new Connection(scenario, "site1-2", request);
+    assertThat(old.getLease().isCurrent(process.getMonotonicMicros())).isFalse();
+    AtomicBoolean published = new AtomicBoolean();
+    old.execute(() -> old.getLease().confirmCurrent(() -> published.set(true)));
+    resume.run();
+    scenario.runFor(2 * SECOND);
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    assertThat(published).isFalse();
+    assertThat(old.outcome).isEqualTo("superseded");
   }
 
   @Test
