@@ -9,4 +9,4 @@ The barrier could also pass before the links were up again.
 
 **Fix.** The time is converted. `PauseBarrier` waits up to 3 s for an answer from each site of the previous view, whatever the links' state. That part alone did not end the reproduction.
 
-**Test.** `ClientSessionScenarioTest.pausedServerWaitsForItsLinksBeforeItPublishes` fails without either part.
+**Test.** `ClientSessionScenarioTest.pausedServerWaitsForItsLinksBeforeItPublishes` fails without the fix.

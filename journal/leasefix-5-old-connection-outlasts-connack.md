@@ -8,6 +8,6 @@
 
 **Fix.** From the announcement of a CONNECT, the old connection's messages wait for its outcome (`PublishGates`). A handover lets them pass, since the new connection waits for it.
 
-**Cost.** A CONNECT that is refused delays the messages of the live connection for as long as it lasts.
+**Cost.** A CONNECT that is refused delays the messages of the live connection for as long as it lasts, and one whose server fails for 10 s.
 
 **Test.** `ClientSessionScenarioTest.oldConnectionPublishesNothingOnceALaterOneIsGranted` fails without the fix.
