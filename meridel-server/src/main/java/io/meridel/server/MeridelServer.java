@@ -285,8 +285,7 @@ public final class MeridelServer implements AutoCloseable {
 
   /**
    * The cache must hold a burst: reading for a subscriber that lags beyond it takes CPU time, which
-   * adds to the lag (journal/live-speed.md). The JVM's default limit on direct memory is the
-   * maximum heap size.
+   * adds to the lag (journal/live-speed.md). The maximum heap size stands for the host's memory.
    */
   private static long computeCacheBytes(int cores) {
     return cores <= 2

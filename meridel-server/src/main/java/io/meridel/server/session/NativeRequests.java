@@ -42,6 +42,7 @@ final class NativeRequests {
   private final NodeLoop loop;
   private final ClientChannel client;
   private final NativeOutput output;
+  private final UnsentLimiter unsentLimiter;
   private final Permissions permissions;
   private final int protocolVersion;
   private final String user;
@@ -77,7 +78,8 @@ final class NativeRequests {
     this.groups = new GroupRequests(loop, user, permissions);
     this.client = client;
     this.output = output;
-    client.getChannel().pipeline().addLast(new UnsentLimiter(client, services.unsentBytes));
+    this.unsentLimiter = new UnsentLimiter(client, services.unsentBytes, this::resumeSubscriptions);
+    client.getChannel().pipeline().addLast(unsentLimiter);
     this.user = user;
     this.batchWriter =
         new StripeWriter(
@@ -269,7 +271,8 @@ final class NativeRequests {
             .thenCompose(_ -> services.readRetainedSnapshot()),
         snapshot -> {
           RetainedTransfer transfer =
-              new RetainedTransfer(id, client, output, snapshot, filters, () -> endRequest(id));
+              new RetainedTransfer(
+                  id, client, output, unsentLimiter, snapshot, filters, () -> endRequest(id));
           transfers.add(transfer);
           cancellations.put(
               id,
@@ -358,6 +361,7 @@ final class NativeRequests {
             services,
             client,
             output,
+            unsentLimiter,
             batchWriter,
             request,
             filters,

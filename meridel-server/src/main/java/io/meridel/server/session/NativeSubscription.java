@@ -32,6 +32,7 @@ final class NativeSubscription implements Subscriber.Sink {
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
+  private final UnsentLimiter unsentLimiter;
   private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
@@ -50,6 +51,7 @@ final class NativeSubscription implements Subscriber.Sink {
       SessionServices services,
       ClientChannel client,
       NativeOutput output,
+      UnsentLimiter unsentLimiter,
       StripeWriter batchWriter,
       ClientFrame.Subscribe request,
       List<SubjectFilter> filters,
@@ -60,6 +62,7 @@ final class NativeSubscription implements Subscriber.Sink {
     this.reportsWaits = reportsWaits;
     this.client = client;
     this.output = output;
+    this.unsentLimiter = unsentLimiter;
     this.batchWriter = batchWriter;
     this.failureHandler = failureHandler;
     this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
@@ -121,6 +124,11 @@ final class NativeSubscription implements Subscriber.Sink {
   @Override
   public boolean isReady() {
     return creditBytes > 0 && client.isWritable();
+  }
+
+  @Override
+  public boolean isReadyFor(Delivery next) {
+    return isReady() && unsentLimiter.hasSpaceFor(next.computeBytes());
   }
 
   @Override

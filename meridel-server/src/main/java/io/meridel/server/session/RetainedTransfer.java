@@ -19,6 +19,7 @@ final class RetainedTransfer {
   private final long id;
   private final ClientChannel client;
   private final NativeOutput output;
+  private final UnsentLimiter unsentLimiter;
   private final StateScan scan;
   private final Frontier cursor;
   private final Runnable onComplete;
@@ -33,12 +34,14 @@ final class RetainedTransfer {
       long id,
       ClientChannel client,
       NativeOutput output,
+      UnsentLimiter unsentLimiter,
       RetainedSnapshot snapshot,
       List<SubjectFilter> filters,
       Runnable onComplete) {
     this.id = id;
     this.client = client;
     this.output = output;
+    this.unsentLimiter = unsentLimiter;
     this.scan = new StateScan(snapshot.state(), filters);
     this.cursor = snapshot.cursor();
     this.onComplete = onComplete;
@@ -64,6 +67,10 @@ final class RetainedTransfer {
     }
     if (unsent.isEmpty()) {
       scan.readSubjects(PAGE_BYTES).forEach(unsent::addAll);
+    }
+    if (!unsentLimiter.hasSpaceFor(
+        unsent.stream().mapToLong(RetainedMessage::computeBytes).sum())) {
+      return;
     }
     List<RetainedMessage> messages = new ArrayList<>();
     for (long byteCount = 0; byteCount < PAGE_BYTES && !unsent.isEmpty(); ) {

@@ -1,25 +1,35 @@
 package io.meridel.server.session;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Charges what a native connection has flushed and its socket has not taken. While the total is
- * exhausted, the connection is writable only with nothing unsent, and is closed if it stalls.
+ * Charges what a native connection has written and its socket has not taken. While the total is
+ * exhausted, the connection is writable only with nothing unsent, its large frames wait, and it is
+ * closed if it stalls.
  */
 final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   private static final WriteBufferWaterMark EXHAUSTED_WATER_MARK = new WriteBufferWaterMark(1, 1);
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
+  private static final long RETRY_INTERVAL_MILLIS = 20;
+
+  /** Each connection may have one such frame beyond the total. */
+  private static final int MAX_SMALL_FRAME_BYTES = 16 << 10;
+
   private final ClientChannel client;
   private final Channel channel;
   private final Quota total;
   private final WriteBufferWaterMark usualWaterMark;
+  private final Runnable retryAction;
   private long chargedBytes;
+  private boolean retryScheduled;
   private boolean checkScheduled;
 
   /** The first unsent buffer and its written bytes, which together show the socket's progress. */
@@ -28,11 +38,44 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   private long firstBufferProgress;
   private long stalledMillis;
 
-  UnsentLimiter(ClientChannel client, Quota total) {
+  /** {@code retryAction} runs after {@link #hasSpaceFor} has returned false. */
+  UnsentLimiter(ClientChannel client, Quota total, Runnable retryAction) {
+    this.retryAction = retryAction;
     this.client = client;
     this.channel = client.getChannel();
     this.total = total;
     this.usualWaterMark = channel.config().getWriteBufferWaterMark();
+  }
+
+  /** Returns whether a frame of about {@code byteCount} may be written now. */
+  boolean hasSpaceFor(long byteCount) {
+    if (byteCount <= MAX_SMALL_FRAME_BYTES || !total.isExhausted()) {
+      return true;
+    }
+    if (!retryScheduled) {
+      retryScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::retryFrames, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return false;
+  }
+
+  /** All connections of a thread can write before the first of them flushes. */
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof ByteBuf buffer) {
+      total.charge(buffer.readableBytes());
+      chargedBytes += buffer.readableBytes();
+    }
+    var _ = context.write(message, promise);
+  }
+
+  /** A closed channel has no handlers, so its last flush does not arrive here. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    updateCharge();
   }
 
   @Override
@@ -69,6 +112,11 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
               .eventLoop()
               .schedule(this::checkProgress, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private void retryFrames() {
+    retryScheduled = false;
+    retryAction.run();
   }
 
   private void checkProgress() {

@@ -134,6 +134,25 @@ class ClientMemoryTest {
     server.waitUntil("the total is kept", () -> !server.getServices().unsentBytes.isExhausted());
   }
 
+  @Test
+  void largeDeliveryWaitsWhileUnsentBytesFillTheTotal() throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    client.send(RawClient.createSubscribe(1, 0, 64 << 20));
+    client.receive(ServerFrame.Subscribed.class);
+    deliverLargeBatches(1);
+    client.receive(ServerFrame.BatchDelivery.class);
+    server.getServices().unsentBytes.charge(BUFFER_BYTES);
+
+    deliverLargeBatches(1);
+    server.waitUntil(
+        "the batch is queued", () -> server.getUsage().deliveryBytes() >= PAYLOAD_BYTES);
+    client.send(new ClientFrame.AwaitStable(2, Frontier.EMPTY));
+    client.receive(ServerFrame.Done.class);
+
+    server.getServices().unsentBytes.release(BUFFER_BYTES);
+    assertThat(client.receive(ServerFrame.BatchDelivery.class).firstSequence()).isEqualTo(2);
+  }
+
   private RawClient subscribeAndStall() throws IOException {
     RawClient client = RawClient.connect(server, "");
     client.send(RawClient.createSubscribe(1, 0, 64 << 20));

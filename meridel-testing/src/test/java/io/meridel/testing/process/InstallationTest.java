@@ -127,5 +127,15 @@ class InstallationTest {
         Files.createSymbolicLink(directory.resolve("meridel"), installation.resolve("bin/meridel"));
     assertThat(runCommand(directory, link, "demo"))
         .contains("held until its hold arrives", "PASSED: every server delivered the same set");
+    assertThat(
+            runCommand(
+                directory,
+                "env",
+                "MERIDEL_JAVA_OPTIONS=-XX:+PrintCommandLineFlags",
+                link,
+                "server",
+                "--help"))
+        .as("the heap size must not limit a server's direct memory")
+        .contains("-XX:MaxDirectMemorySize=" + (1L << 40));
   }
 }
