@@ -6,7 +6,7 @@
 
 **Cause.** The fix of admin-8 tried the other servers only for a subscription that was resumed on a new connection.
 
-**Fix.** Every subscription that has had no event tries each listed server.
+**Fix.** A client's sole subscription tries each listed server, until it has had an event. At first every subscription did, which caused backlogfix-2.
 
 **Cost.** A start that is trimmed everywhere moves the client's connection once for each further listed server before it fails.
 

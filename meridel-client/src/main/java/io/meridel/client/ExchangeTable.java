@@ -54,7 +54,10 @@ final class ExchangeTable {
               "the request exceeds " + ClientProtocol.MAX_FIELDS_BYTES / 2 + " bytes"));
     } else {
       exchanges.put(id, exchange);
-      trimCountsById.put(id, 0);
+      // A move would cost other subscriptions their history, and leave durable copies behind.
+      if (exchanges.size() == 1) {
+        trimCountsById.put(id, 0);
+      }
       if (connection != null) {
         connection.send(exchange.createOpeningFrame(id));
       }

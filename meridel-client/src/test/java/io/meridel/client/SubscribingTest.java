@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -210,6 +211,31 @@ class SubscribingTest {
       assertThat(second.takeFrame(ClientFrame.Subscribe.class).id()).isEqualTo(id);
       second.sendFrame(new ServerFrame.Subscribed(id, START));
       assertThat(opened.get()).isNotNull();
+    }
+  }
+
+  @Test
+  void aTrimmedStartDoesNotMoveAnotherSubscription() throws Exception {
+    try (ScriptedServer first = new ScriptedServer();
+        ScriptedServer second = new ScriptedServer();
+        MeridelClient moving =
+            MeridelClient.connect(first.getAddress() + "," + second.getAddress())) {
+      Supplier<ClientSubscription> subscribe =
+          () -> moving.subscribe(new SubscriptionOptions(), messages::add);
+      CompletableFuture<ClientSubscription> reading = CompletableFuture.supplyAsync(subscribe);
+      first.sendFrame(
+          new ServerFrame.Subscribed(first.takeFrame(ClientFrame.Subscribe.class).id(), START));
+      reading.get();
+
+      CompletableFuture<ClientSubscription> trimmed = CompletableFuture.supplyAsync(subscribe);
+      long id = first.takeFrame(ClientFrame.Subscribe.class).id();
+      first.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed here"));
+
+      assertThatThrownBy(trimmed::get)
+          .cause()
+          .isInstanceOfSatisfying(
+              MeridelException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CURSOR_TRIMMED));
     }
   }
 

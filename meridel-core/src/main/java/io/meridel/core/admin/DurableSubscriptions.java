@@ -1019,8 +1019,9 @@ public final class DurableSubscriptions {
   }
 
   /**
-   * A subscription that was created twice continues after its acknowledgements, or else from its
-   * earlier start. A cursor never moves back, so the copy with the later start is replaced.
+   * A subscription that was created twice continues after its acknowledgements, or else after what
+   * both starts cover, if this server's history has that. A cursor never moves back, so the copy
+   * with the later start is replaced.
    */
   private void replaceLaterStarts() {
     for (String name : unacknowledgedNames) {
@@ -1032,8 +1033,17 @@ public final class DurableSubscriptions {
           shared.listSameGeneration(local).stream()
               .filter(copy -> copy.server() != context.getSelfId() && !copy.limitExceeded())
               .toList();
-      DurableCopy merged = others.isEmpty() ? local : mergeCursors(others);
-      if (hasLaterStart(local, merged.cursor())
+      if (others.stream().noneMatch(copy -> hasLaterStart(local, copy.cursor()))) {
+        continue;
+      }
+      DurableCopy merged = mergeCursors(others);
+      Frontier commonStart =
+          others.stream()
+              .map(copy -> streams.expand(copy.cursor()))
+              .reduce(streams.expand(local.cursor()), Frontier::meet);
+      if (!merged.isAcknowledged() && streams.implies(commonStart, pins.getFloor())) {
+        storeNewCopy(context.generateId(), local.withCursor(commonStart, local.origin()));
+      } else if (hasLaterStart(local, merged.cursor())
           && (merged.isAcknowledged() || streams.implies(local.cursor(), merged.cursor()))) {
         inheritCopy(others);
       }

@@ -6,17 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both sides of a split create a durable subscription under one name. */
 class DurableMergeScenarioTest {
   private static final String NAME = "board";
 
-  private final Scenario scenario = new Scenario(2, 2);
+  private final Scenario scenario =
+      new Scenario(Settings.createUniform(2, 5).limitBudget(4 << 20), _ -> false);
   private final Simulation simulation = scenario.simulation;
   private final SimulatedServer first = scenario.getServer("site1-1");
   private final SimulatedServer second = scenario.getServer("site2-1");
@@ -44,6 +47,57 @@ class DurableMergeScenarioTest {
     app.moveTo(scenario.getServer(readerName)).readAndAcknowledge(Integer.MAX_VALUE);
 
     assertThat(app.received).isEqualTo(DurableApp.listIds(List.of(beforeStart, afterStart)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
+  void concurrentStartsSkipNoMessage(String readerName) {
+    List<SentMessage> beforeStarts = createOnBothSides(() -> {});
+    DurableApp app =
+        new DurableApp(simulation, scenario.getServer(readerName), NAME, DurableApp.SUBJECT);
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).containsExactlyInAnyOrderElementsOf(DurableApp.listIds(beforeStarts));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "backlogfix-1", message = "the messages after either start")
+  void concurrentStartsSkipNoMessageAfterBothLogsTurnedOver() {
+    List<SentMessage> beforeStarts =
+        createOnBothSides(
+            () -> {
+              List<SimulatedClient> bulk =
+                  List.of(simulation.addClient(first), simulation.addClient(second));
+              for (int count = 0; count < 220; count++) {
+                bulk.forEach(client -> client.publish(1, 20_000));
+                scenario.runFor(SECOND / 40);
+              }
+            });
+    DurableApp app = new DurableApp(simulation, second, NAME, DurableApp.SUBJECT);
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received)
+        .as("the messages after either start")
+        .containsAll(DurableApp.listIds(beforeStarts));
+  }
+
+  /** Returns one message of each side, which precedes only that side's start. */
+  private List<SentMessage> createOnBothSides(Runnable beforeHeal) {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    List<SentMessage> beforeStarts = List.of(publishMatch(first), publishMatch(second));
+    for (SimulatedServer server : List.of(first, second)) {
+      DurableApp.createDetached(simulation, server, NAME, DurableApp.SUBJECT)
+          .attach(
+              new DurableSubscriptions.Request(
+                  new Subscription.Start.Latest(), List.of(DurableApp.SUBJECT), true));
+    }
+    beforeHeal.run();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+    return beforeStarts;
   }
 
   @Test
