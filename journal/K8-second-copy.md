@@ -28,8 +28,15 @@ A session pinned nothing. `SessionPins` now derives an unpublished filtered copy
 Every server does so, because a stock client may know only one. [sessionfix-2](sessionfix-2-unsubscribe-pins-everything.md) and
 [sessionfix-3](sessionfix-3-added-filter-and-move.md) have the changes of filters, and [admin-9](admin-9-disk-replacement-ends-session.md) a server without the history.
 
-**Open:** a finite disk must give up an abandoned session or refuse sends, and any MQTT user can abandon one, so pins have a quota. A new or wiped server
-fetches no spill files. Pins cost each server a scan of the subjects, and up to an eighth of its budget.
+Pins cost each server a scan of the subjects, and up to an eighth of its budget. A new or wiped server fetches no spill files.
+
+**Open:** past that quota a session ends. A finite disk must do that or refuse sends.
+
+- Exempting the owner's pin, as for a durable copy, was tried on four servers of 64 MiB. After 132 MiB the owner was full and had left the view, and another
+  server refused sends too. The session was still lost in effect: a connection needs a write, so its only holder refused it with `budget_full`. That server stayed
+  full and alone for the 15 s that we watched after a Clean Start elsewhere, since it had no space for the messages before that record.
+- Refusing the matching sends at every server once the quota is reached would avoid that deadlock, and was not built. One abandoned client of any user who may subscribe would then stop
+  those subjects at all sites for up to 7 days, with no command to end it. And a merge can still bring more than any log holds.
 
 ## Cost
 

@@ -20,4 +20,4 @@ would make other sessions skip messages.
 
 **Cost.** An absent client can delay the replacement of the last old disk until its session expires. A client that knows only the replaced server is refused until it starts clean or its session expires. A refusal takes a round trip in the site, or 0.1 s and one to all servers.
 
-**Test.** `AbsentSessionTest.wipedServerSendsTheClientToAHolder` and `lastHolderIsNotAuditedUntilItsClientHasCaughtUp`.
+**Test.** `AbsentSessionTest.wipedServerSendsTheClientToAHolder` and `lastHolderIsAwaitedAndNotAuditedUntilItsClientHasCaughtUp`.

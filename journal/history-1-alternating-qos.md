@@ -14,7 +14,7 @@ still took two writes in a row, since a write that was not yet needed was in fli
 - The write for identifiers behind a blocked message. At a Receive Maximum of 1, a QoS 2 message then took 7 ms in place of 11 to 13 ms.
 - The write for an earlier PUBREC of the same group, for at most 10 ms.
 
-The reproduction still fails on three busy cores, with 164 and 212 of 300 msg/s. It needs a replicated write within 6.7 ms.
+That load then had no violation on six seeds, two of them with mostly staggered cuts. The reproduction still fails on three busy cores, with 164 and 212 of 300 msg/s. It needs a replicated write within 6.7 ms.
 
 Sending QoS 1 messages at QoS 2 during such waits passed the reproduction, and was undone because MQTT forbids it.
 

@@ -58,3 +58,4 @@ environment-2, on one overloaded core, failed since one round's read of the log 
 Ten sessions that move under random faults had no duplicate, misorder or lost session. At 15 messages a second each, every run left some
 session behind 60 s after the load: with a small Receive Maximum a session takes 50 to 120 messages a second. With one seed that was
 3 sessions, and all 10 in 0.2.0. At 4 a second, four of five seeds passed and one left 49 messages; repeated, it had all after 40 s.
+[history-1](history-1-alternating-qos.md) has the cause and its fix.

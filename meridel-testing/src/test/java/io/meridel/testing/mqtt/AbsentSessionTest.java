@@ -181,7 +181,8 @@ class AbsentSessionTest {
   }
 
   @Test
-  void lastHolderIsNotAuditedUntilItsClientHasCaughtUp() throws IOException, InterruptedException {
+  void lastHolderIsAwaitedAndNotAuditedUntilItsClientHasCaughtUp()
+      throws IOException, InterruptedException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
     for (String server : List.of("site1-2", "site1-3")) {
@@ -195,6 +196,13 @@ class AbsentSessionTest {
       assertThat(isAudited("site1-1")).as("the last holder is audited").isFalse();
       Thread.sleep(100);
     }
+    cluster.killServers("site1-1");
+    cluster.waitForView("site1-2,site1-3", TIMEOUT);
+    try (SessionClient refused = connect("site1-2", "board")) {
+      assertThat(refused.getReasonString()).contains("unreachable servers may have them: site1-1");
+    }
+    cluster.startServers("site1-1");
+    cluster.waitForView("site1", TIMEOUT);
     try (SessionClient board = connect("site1-1", "board")) {
       board.enableAcknowledgements();
       board.receivePayloads("hold");
