@@ -165,8 +165,13 @@ final class InboundFlow implements PublishSession.Listener {
             : inferredResend ? Kind.INFERRED : selectKind(message, qos2);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
+    // An inferred name has receipts only once it has stopped counting.
     Integer successorId =
-        packet != null && firstToken != null && kind == Kind.UNNAMED
+        packet != null
+                && firstToken != null
+                && !qos2
+                && (kind == Kind.UNNAMED
+                    || (kind == Kind.INFERRED && retainedReceipts.hasChecksum(packet.packetId())))
             ? retainedReceipts.findQos2Successor(packet.packetId())
             : null;
     if (packet != null && successorId != null && demotedResends.tryAdd(message, successorId)) {

@@ -164,6 +164,21 @@ class RetainedResendTest {
     assertThat(listRetainFlags()).containsExactly(true, true, false);
   }
 
+  @Test
+  void resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message() throws IOException {
+    RawMqttClient first = connect(false);
+    first.send(createPublish("other", 1, 9, false, "producer", "desk", "sequence", "100"));
+    first.receiveReply(MqttMessageType.PUBACK, 9);
+    first.send(createNumberedHold(false));
+    first.receiveReply(MqttMessageType.PUBACK, 1);
+    publishRetained(first, 2, 2, false);
+    RawMqttClient resumed = connect(false);
+    resumed.send(createNumberedHold(true));
+    resumed.receiveReply(MqttMessageType.PUBACK, 1);
+
+    assertThat(listRetainFlags()).containsExactly(false, true, true, false);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void equalNewMessageIsRetainedUnlessTheQos2MessageIsResent(boolean released) throws IOException {
@@ -244,6 +259,17 @@ class RetainedResendTest {
               ? context.predecessors().get(FakeNode.STREAM)
               : node.runs.size() - 1;
         });
+  }
+
+  private static MqttPublishMessage createNumberedHold(boolean duplicate) {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new MqttProperties.UserProperty("producer", "desk"));
+    properties.add(new MqttProperties.UserProperty("sequence", "200"));
+    return createPublish(
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.AT_LEAST_ONCE, true, 0),
+        "track",
+        1,
+        properties);
   }
 
   private RetainedBlocks.Context getLastContext() {

@@ -31,6 +31,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -58,7 +59,8 @@ class QosOrderTest {
     assertThat(moveFromPausedServer(false)).containsExactly("hold", "release", "end");
   }
 
-  @Test
+  /** Either an I/O thread or the node's may run first after the pause. */
+  @RepeatedTest(3)
   void cleanSessionStoresNoHoldAfterItsRelease() throws IOException {
     assertThat(moveFromPausedServer(true))
         .as("the order after the move")
@@ -193,9 +195,32 @@ class QosOrderTest {
       publishRetained(third, 1, 2, true, "");
     }
 
-    assertThat(other.getRetainedState("track").messages())
-        .map(message -> new String(message.getPayload(), UTF_8))
-        .containsExactly("other");
+    assertThat(listValues(other)).containsExactly("other");
+  }
+
+  @Test
+  void resendsReplaceTheSessionsEarlierValuesAndNoLaterQos2Value() throws IOException {
+    MeridelClient reader = harness.connectClient(harness.createClientOptions("site1-1"));
+    try (Socket first = connect("site1-1", false)) {
+      for (int packetId = 1; packetId <= 20; packetId++) {
+        publishRetained(first, 1, packetId, false, "equal");
+      }
+    }
+    // Each has a receipt, so only the frontier of the client's values lets it replace any.
+    for (int packetId = 1; packetId <= 2; packetId++) {
+      try (Socket socket = connect("site1-2", false)) {
+        publishRetained(socket, 1, packetId, true, "equal");
+      }
+      assertThat(listValues(reader)).containsExactly("equal");
+    }
+
+    for (boolean duplicate : List.of(false, true)) {
+      try (Socket socket = connect("site1-1", false)) {
+        publishRetained(socket, 1, 21, duplicate, "hold");
+        publishRetained(socket, 2, 22, duplicate, "release");
+      }
+    }
+    assertThat(listValues(reader)).containsExactly("release");
   }
 
   @Test
@@ -223,6 +248,12 @@ class QosOrderTest {
     assertThat(other.getRetainedState("track").messages())
         .as("values after the deletion")
         .isEmpty();
+  }
+
+  private static List<String> listValues(MeridelClient client) {
+    return client.getRetainedState("track").messages().stream()
+        .map(message -> new String(message.getPayload(), UTF_8))
+        .toList();
   }
 
   private static void publishRetained(
