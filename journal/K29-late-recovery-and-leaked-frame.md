@@ -28,6 +28,9 @@ held it for its grant. Both have a cache of 8 KiB, so their subscribers read fro
 does not allow for. In the second, the sites stayed 0.5 to 1 s apart for the last 4 s, too far to share a view. Granting the last second of a backlog at once
 should end that, but would give each subscriber a burst; it was not tried. `--seed 309756 --retained`, with no cache, was paced too. Later changes move these seeds.
 
+Pacing is not the only cause. A later failure (`--seed 740176 --overload`) has unpaced merges and a cache of 8 KiB. Two sites had restarted during a flood, and one
+was still catching up after 13 s. Its stream changed parents 27 times, for reasons that were not traced, and a site barrier waited for that site's answer.
+
 ## Cost
 
 A stream stays on its detour while the preferred link is full and the detour has batches in flight.

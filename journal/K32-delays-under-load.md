@@ -1,28 +1,34 @@
-# K29, K31, K32, K33, K34, K35, K37, K43, K44: delays and refusals under load (open)
+# K32, K33, K34, K35, K37, K43, K44: delays under load (open)
 
 ## Symptom
 
-K29 to K37 were recorded by the developers, and K43 and K44 were found by independent testers, models. The README lists what each shows.
+K32 to K37 were recorded by the developers, and K43 and K44 were found by independent testers, models. The README lists what each shows.
 
-## State
+## Causes
 
-These runs of 0.3.0 had 8 cores and tmpfs, and precede the last fixes of liveness-1 and timefix-2. Each ran once unless stated.
+| Bug | Cause | State |
+|---|---|---|
+| K32, K33 | Subscribers that resumed behind the head, or waited for a view change, paced merges | Fixed: [time-3](time-3-unrelated-lag-paces-merge.md) |
+| K32, K44 | A restart or a leader's failure in a merge; an overrun subscriber; refusals after 2 s | Fixed: liveness-2 to liveness-5, [K31](K31-short-overload-refuses.md). That these caused K44 is an inference. |
+| K32 | A chain of side streams takes one round of grants for each link | Open: [time-5](time-5-chain-of-side-streams.md) |
+| K32 | A slow subscriber paces the merge for all | Open. A server has one order of delivery, so either that subscriber's local messages or everybody's remote ones are late. [liveness-5](liveness-5-merge-overruns-subscriber.md) keeps the local ones prompt. |
+| K35 | In a trace of `fault-runs held`, the grant covered all that had arrived. The transfer of 60,000 messages took the time, on cores that were 10% idle. | Open; not traced further |
+| K43 | Unknown. On 8 cores its 2,000 publishers at 20,000 msg/s saturate the load generator before the heal, with 0.1.0 too (live p99 of 17 s). | Open |
+| K34, K37 | See [sizing](../docs/sizing.md) and [large sites](large-sites.md) | Open |
+
+## Runs of 0.3.0
+
+Each ran once, on 8 cores of a busy machine. The original runs need more cores, and have not been repeated at their size.
 
 | Run | Result |
 |---|---|
-| `audit-local --minutes 10 --seed 1993183711` | `P6` failed in 60 of 496 intervals, 16 of them beside a build. The others follow heals and a pause. `MQTT_RESUME` failed 50 times and `STATE_AGE` 7 times. A second audit left 1 to 32% of the cores idle. |
-| `fault-runs flapping --duration 2m` | p99 of 24 s. Its 28 servers need 11 cores. |
-| The same with `--sites 5 --rate 500` | Passed, with a worst interval of 577 ms |
-| `fault-runs held --sites 4 --rounds 2` | Failed with 1,179 ms in one interval, beside a simulation |
-| `fault-runs rolling` | Passed |
-| K43's merge with a quarter of the messages and rate | Live p99 of 1,532 and 1,057 ms; 0.1.0 had 840 ms |
+| `audit-local --minutes 10 --seed 1993183711 --log-budget 512MiB`, with logged grants, before [time-4](time-4-full-link-of-two-sites.md) | Mostly under 15% of the cores were idle. `P6` failed in 64 of 503 intervals, `MEMBERSHIP` and `GROUPS` in 26 samples, `MQTT_RESUME` 50 times and `STATE_AGE` once, by a timeout. In the traced merge the subscribers' lag was near 0, and servers waited for backlog to arrive. |
+| `fault-runs flapping --sites 7 --rate 1000 --duration 2m` | Passed, with a worst interval of 552 ms. Before time-3, 14 sites had 24 s; their 28 servers need 11 cores. |
+| `fault-runs held --sites 4 --rounds 2` | Failed: the four merges took 8.9, 11.2, 6.4 and 6.6 s, against 10 s. Every p99 was under 1 s. The traced run had 19.5 and 9.6 s. |
+| `fault-runs rolling` | Passed, with a worst interval of 197 ms |
+| K43's merge with a quarter of the messages, publishers and rate | Live p99 of 1,098 ms. An earlier run of 0.1.0 had 840 ms. |
 
-The original runs have not been repeated at their size, and no test in `bin/test` shows them. The fixes below remove suspected causes, which is not
-proof.
+## Tests
 
-| Bug | Related fixes |
-|---|---|
-| K31 | liveness-1, liveness-6 |
-| K32, K44 | liveness-2, liveness-3, liveness-4, liveness-5 |
-| K34 | history-2 |
-| K29, K33, K35, K37, K43 | None |
+`DelayBoundScenarioTest.slowSubscriberDelaysNoOtherSubscriberTenSecondsAfterTheHeal` is expected to fail. The simulator does not show K33: 8 flapping sites
+at 1,600 msg/s had a p99 under 150 ms at four seeds, also before time-3.

@@ -135,6 +135,21 @@ class DelayBoundScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "K32", message = "P6: site1-2 got \\d+ of \\d+ messages after 1000 ms")
+  void slowSubscriberDelaysNoOtherSubscriberTenSecondsAfterTheHeal() {
+    Scenario scenario = new Scenario(2, 2);
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site2-1"), 20, 10, 0);
+    scenario.getSubscriber(scenario.getServer("site1-1")).setMessagesPerSecond(350);
+    scenario.runFor(20 * SECOND);
+
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    checkLatency(scenario, client, "site1-2", 5 * SECOND);
+  }
+
+  @Test
   void restartDuringMergeDelaysNothingBetweenConnectedSites() {
     Scenario scenario = new Scenario(3, 3);
     SimulatedClient client = startMergeOverNarrowLinks(scenario);
