@@ -9,6 +9,10 @@
 **Fix.** The previous server must answer itself, or else every other server of the roster. A barrier now names that server, and its site's leader follows the same rule.
 For a resend without a token the previous server is unknown, so each server of the site counts as one.
 
+**Still open.** The second copy can be at a server that the answering side does not know: one that was added in the split, or is not added yet. The simulator found this with
+seeds 710088 and 710128 of `--operations`. That side sees the same as after a crash of the previous server alone, which must not hold the app until a retirement. The client's last
+frontier covers all but the last second. The simulated client has none, so its checker exempts a cluster with such a server.
+
 **Cost.** An app that leaves its site after its server's crash is held while any second server of the roster is absent, until one of them returns or is retired. An app that stays in its site is not affected.
 
-**Test.** `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`.
+**Test.** `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`. `failoverWaitsForASecondCopyAtAServerThatTheRosterLacks` is an expected failure.

@@ -1,10 +1,10 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
+import io.meridel.client.protocol.ServerContact;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.GroupMember;
@@ -215,20 +215,18 @@ public final class MeridelClient implements AutoCloseable {
                         message.subject(), !message.payload().hasRemaining()))
             .toList();
     Frontier known = context.getFrontier();
-    long firstServer = Ids.hashName(getServerName());
-    Frontier afterFailover = known.join(pipeline.getServerFrontier());
+    ServerContact first = pipeline.getContact();
     return Request.send(
             exchanges,
             threads,
-            id -> new ClientFrame.GetCurrentFrontier(id, hashes, firstServer),
+            id -> new ClientFrame.GetCurrentFrontier(id, hashes, first.getCauseServerId()),
             ServerFrame.CurrentFrontier.class,
-            answer ->
-                new Token(
-                    getClusterId(),
-                    answer
-                        .frontier()
-                        .join(
-                            Ids.hashName(getServerName()) == firstServer ? known : afterFailover)))
+            answer -> {
+              Frontier past = known.join(answer.frontier());
+              return new Token(
+                  getClusterId(),
+                  first.equals(pipeline.getContact()) ? past : past.join(first.getFrontier()));
+            })
         .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 

@@ -4,6 +4,7 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.ProducerState.Refusal;
 import io.meridel.client.protocol.ProducerState.Run;
+import io.meridel.client.protocol.ServerContact;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -207,9 +208,8 @@ final class PublishPipeline {
     return options.producerName != null;
   }
 
-  /** Returns what the present or last server had delivered about a second ago. */
-  Frontier getServerFrontier() {
-    return callLocked(state::getServerFrontier);
+  ServerContact getContact() {
+    return callLocked(state::getContact);
   }
 
   long getNextSequence() {

@@ -101,7 +101,7 @@ public final class ClientBenchmark {
                   ClientProtocol.VERSION, 1, "sink", "site", MessageLimits.DEFAULT, 16 << 20));
         } else if (frame instanceof ClientFrame.GetFrontier query) {
           writeFrame(
-              channel, new ServerFrame.SessionFrontier(query.session(), Frontier.EMPTY, false));
+              channel, new ServerFrame.SessionFrontier(query.session(), Frontier.EMPTY, true));
         } else if (frame instanceof ClientFrame.Publish run) {
           writeFrame(
               channel,

@@ -135,7 +135,9 @@ final class ScriptedServer implements AutoCloseable {
   private void handleFrame(ClientFrame frame) throws IOException {
     if (frame instanceof ClientFrame.GetFrontier query) {
       if (!silent) {
-        sendFrame(new ServerFrame.SessionFrontier(query.session(), frontier, false));
+        sendFrame(
+            new ServerFrame.SessionFrontier(
+                query.session(), frontier, query.previousServers().isEmpty()));
       }
     } else if (!(frame instanceof ClientFrame.Hello || frame instanceof ClientFrame.Ping)) {
       frames.add(frame);

@@ -95,11 +95,7 @@ public final class ProducerState<T> {
   /** The number under which a server has last found other content. */
   private long conflictingSequence;
 
-  private long serverId = Ids.NONE;
-
-  /** The last answer of the present server to a {@link #REFRESH_QUERY}. */
-  private Frontier serverFrontier = Frontier.EMPTY;
-
+  private ServerContact contact = new ServerContact(Ids.NONE);
   private long session;
   private boolean sessionOpen;
   private boolean sessionAcknowledged;
@@ -147,32 +143,21 @@ public final class ProducerState<T> {
             blockBytes,
             token,
             firstToken,
-            firstToken == null ? serverId : Ids.NONE,
+            firstToken == null ? contact : null,
             messages);
     nextSequence += count;
     unsent.addLast(run);
     return run;
   }
 
-  /** Sets the server whose deliveries precede the runs that are enqueued from now on. */
+  /** Starts a connection, whose server's deliveries precede the runs enqueued from now on. */
   public void setServer(String name) {
-    long newServerId = Ids.hashName(name);
-    if (newServerId == serverId) {
-      return;
-    }
-    for (Run<T> run : unsent) {
-      if (run.unansweredServerId == serverId
-          && run.firstToken == null
-          && run.firstSequence() > possiblyAppendedSequence) {
-        run.token = run.token.join(serverFrontier);
-      }
-    }
-    serverId = newServerId;
-    serverFrontier = Frontier.EMPTY;
+    contact = new ServerContact(Ids.hashName(name));
   }
 
-  public Frontier getServerFrontier() {
-    return serverFrontier;
+  /** Returns the present or last connection's server. */
+  public ServerContact getContact() {
+    return contact;
   }
 
   /** Ends the current session, if any, and starts one that resends every run with no outcome. */
@@ -226,7 +211,7 @@ public final class ProducerState<T> {
   /** Joins the answer into the tokens of the runs that were enqueued before its query. */
   public void onFrontier(ServerFrame.SessionFrontier answer) {
     if (answer.session() == REFRESH_QUERY.session()) {
-      serverFrontier = answer.frontier();
+      contact.onRefresh(answer);
       return;
     }
     if (answer.session() != session || !isQueryPending()) {
@@ -235,8 +220,12 @@ public final class ProducerState<T> {
     for (Run<T> run : listUnfixedRuns()) {
       if (run.firstSequence() <= queriedSequence && run.firstToken == null) {
         run.token = run.token.join(answer.frontier());
-        if (run.unansweredServerId == serverId || answer.followsPreviousServers()) {
-          run.unansweredServerId = Ids.NONE;
+        ServerContact first = run.unansweredContact;
+        if (first != null && !first.equals(contact)) {
+          run.token = run.token.join(first.getFrontier());
+        }
+        if (contact.equals(first) || answer.complete()) {
+          run.unansweredContact = null;
         }
       }
     }
@@ -445,8 +434,10 @@ public final class ProducerState<T> {
   }
 
   private List<Long> listPreviousServers(Stream<Run<T>> runs) {
-    return runs.map(run -> run.unansweredServerId)
-        .filter(id -> id != Ids.NONE && id != serverId)
+    return runs.map(
+            run ->
+                run.unansweredContact == null ? Ids.NONE : run.unansweredContact.getCauseServerId())
+        .filter(id -> id != Ids.NONE && id != contact.getServerId())
         .distinct()
         .toList();
   }
@@ -507,7 +498,7 @@ public final class ProducerState<T> {
               listener.getBlockBytes(parts.get(index)),
               run.token,
               run.firstToken,
-              run.unansweredServerId,
+              run.unansweredContact,
               parts.get(index)));
     }
   }
@@ -532,7 +523,7 @@ public final class ProducerState<T> {
     private Frontier token;
 
     /** The server at the time of {@link #enqueue}, until {@link #token} has its frontier. */
-    private long unansweredServerId;
+    private @Nullable ServerContact unansweredContact;
 
     private Run(
         long firstSequence,
@@ -540,12 +531,12 @@ public final class ProducerState<T> {
         int blockBytes,
         Frontier token,
         @Nullable Frontier firstToken,
-        long unansweredServerId,
+        @Nullable ServerContact unansweredContact,
         T messages) {
       this.firstSequence = firstSequence;
       this.count = count;
       this.blockBytes = blockBytes;
-      this.unansweredServerId = unansweredServerId;
+      this.unansweredContact = unansweredContact;
       this.token = token;
       this.firstToken = firstToken;
       this.messages = messages;

@@ -273,7 +273,9 @@ class ProducerStateTest {
   private static void answerQuery(
       ProducerState<String> state, ClientFrame.GetFrontier query, Frontier frontier) {
     if (query != null) {
-      state.onFrontier(new ServerFrame.SessionFrontier(query.session(), frontier, false));
+      state.onFrontier(
+          new ServerFrame.SessionFrontier(
+              query.session(), frontier, query.previousServers().isEmpty()));
     }
   }
 

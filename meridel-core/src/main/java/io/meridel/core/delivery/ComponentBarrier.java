@@ -93,6 +93,10 @@ public final class ComponentBarrier {
     addWaiter(new Waiter(context.getNow(), _ -> true, true, action));
   }
 
+  boolean isInView(long server) {
+    return rounds.isInView(server);
+  }
+
   int countAbsentServers() {
     return rounds.countAbsentServers();
   }

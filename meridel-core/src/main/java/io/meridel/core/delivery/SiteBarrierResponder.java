@@ -1,6 +1,7 @@
 package io.meridel.core.delivery;
 
 import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.SiteBarrier;
@@ -8,14 +9,16 @@ import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.ServerState;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** At a site's leader, answers the barriers that wait for that site or for a retired one. */
+/** At a site's leader, answers the barriers that wait for that site or for one without servers. */
 public final class SiteBarrierResponder {
   private final Context context;
   private final Links links;
@@ -47,19 +50,21 @@ public final class SiteBarrierResponder {
   }
 
   private void startAnswer(SiteBarrierAnswer answer, SiteBarrier barrier) {
-    boolean retired = links.getRoster().isRetiredSite(answer.site());
-    if (startedAnswers.contains(answer)
-        || !(retired || answer.site().equals(context.getSelf().site()))) {
+    if (startedAnswers.contains(answer)) {
       return;
     }
-    if (retired) {
+    if (links.getRoster().isRetiredSite(answer.site())) {
       // The messages of a retired site can be at any other.
       answerAfter(answer, _ -> true, () -> true);
-    } else if (canAnswerFromSite(answer, barrier)) {
+    } else if (isOwnSite(answer) && canAnswerFromSite(answer, barrier)) {
       answerAfter(answer, answer.site()::equals, () -> canAnswerFromSite(answer, barrier));
-    } else if (canAnswerFromCluster()) {
-      answerAfter(answer, _ -> true, this::canAnswerFromCluster);
+    } else if (canAnswerFromCluster(answer)) {
+      answerAfter(answer, _ -> true, () -> canAnswerFromCluster(answer));
     }
+  }
+
+  private boolean isOwnSite(SiteBarrierAnswer answer) {
+    return answer.site().equals(context.getSelf().site());
   }
 
   /**
@@ -83,8 +88,10 @@ public final class SiteBarrierResponder {
   private boolean canAnswerFromSite(SiteBarrierAnswer answer, SiteBarrier barrier) {
     Set<Long> absentServers =
         new HashSet<>(barrier.selectServers(links.getRoster().getSiteMembers(answer.site())));
-    absentServers.remove(context.getSelfId());
-    links.getLiveSitePeers().forEach(peer -> absentServers.remove(peer.getId()));
+    Stream.concat(
+            Stream.of(context.getSelfId()), links.getLiveSitePeers().stream().map(Peer::getId))
+        .filter(server -> !isPartial(server))
+        .forEach(absentServers::remove);
     return (absentServers.isEmpty() && !hasServerInUnlistedSite(barrier))
         || answer.site().equals(siteBarriers.getWriterSite(answer));
   }
@@ -99,7 +106,23 @@ public final class SiteBarrierResponder {
   }
 
   /** A second server has what an absent one has delivered, and that server can be in any site. */
-  private boolean canAnswerFromCluster() {
-    return componentBarrier.countAbsentServers() <= 1;
+  private boolean canAnswerFromCluster(SiteBarrierAnswer answer) {
+    List<Long> members = links.getRoster().getSiteMembers(answer.site());
+    if (!isOwnSite(answer)) {
+      // A site whose only server is absent has no leader.
+      return members.size() == 1
+          && !componentBarrier.isInView(members.getFirst())
+          && componentBarrier.countAbsentServers() == 1;
+    }
+    long partialCount =
+        members.stream()
+            .filter(server -> componentBarrier.isInView(server) && isPartial(server))
+            .count();
+    return componentBarrier.countAbsentServers() + partialCount <= 1;
+  }
+
+  /** After a wipe a server cannot answer for its previous disk, so it counts as absent. */
+  private boolean isPartial(long server) {
+    return !links.getState(server).catchUp().hasBeenComplete();
   }
 }

@@ -15,7 +15,9 @@ public final class FrontierAnswers {
         () ->
             callback.accept(
                 new SessionFrontier(
-                    query.session(), node.captureFrontier(query.subjectHashes()), false));
+                    query.session(),
+                    node.captureFrontier(query.subjectHashes()),
+                    query.previousServers().isEmpty() && node.isServing()));
     if (query.previousServers().isEmpty()) {
       answerAtOnce.run();
       return;

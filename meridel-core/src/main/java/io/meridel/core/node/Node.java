@@ -70,6 +70,9 @@ public interface Node {
       Runnable onWaiting,
       Consumer<@Nullable Frontier> callback);
 
+  /** Returns whether this server has caught up, and the members list it. */
+  boolean isServing();
+
   /** Returns {@link #captureFrontier}, or null while this server is catching up. */
   @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
 

@@ -208,7 +208,8 @@ public final class NodeAssembly implements ReplicatedState {
         new FrontierQueries(
             context,
             router,
-            new QueryWiring(context.getSelf().site(), streams, journal, readiness, admission));
+            new QueryWiring(
+                context.getSelf().site(), streams, journal, readiness, initialCatchUp, admission));
     queryRounds =
         new QueryRounds(
             context,

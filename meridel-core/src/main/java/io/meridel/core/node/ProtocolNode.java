@@ -275,6 +275,11 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public boolean isServing() {
+    return parts.readiness.isReady() && parts.readiness.isListed();
+  }
+
+  @Override
   public @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes) {
     return parts.readiness.isReady() && parts.publishing.hasRestoredSubjects()
         ? captureFrontier(subjectHashes)

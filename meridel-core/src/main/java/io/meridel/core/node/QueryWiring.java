@@ -1,6 +1,7 @@
 package io.meridel.core.node;
 
 import io.meridel.core.journal.Journal;
+import io.meridel.core.membership.InitialCatchUp;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.query.FrontierQueries;
 import io.meridel.core.sequencing.Admission;
@@ -11,11 +12,21 @@ import java.util.function.LongPredicate;
 
 /** Supplies this server's answers to frontier queries. */
 record QueryWiring(
-    String site, StreamTable streams, Journal journal, Readiness readiness, Admission admission)
+    String site,
+    StreamTable streams,
+    Journal journal,
+    Readiness readiness,
+    InitialCatchUp initialCatchUp,
+    Admission admission)
     implements FrontierQueries.Source {
   @Override
   public boolean isReady() {
     return readiness.isReady();
+  }
+
+  @Override
+  public boolean isPartial() {
+    return !initialCatchUp.getState().hasBeenComplete();
   }
 
   @Override

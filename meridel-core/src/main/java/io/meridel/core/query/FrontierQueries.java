@@ -21,6 +21,9 @@ public final class FrontierQueries {
   public interface Source {
     boolean isReady();
 
+    /** Returns whether this server may lack what it had delivered with a previous disk. */
+    boolean isPartial();
+
     boolean hasDelivered(Frontier token);
 
     /** Returns what is durably delivered. */
@@ -116,6 +119,8 @@ public final class FrontierQueries {
   }
 
   private void sendAnswer(Endpoint origin, long queryId, Frontier frontier) {
-    router.send(origin, new FrontierAnswer(queryId, List.of(context.getSelfId()), frontier));
+    List<Long> self = List.of(context.getSelfId());
+    router.send(
+        origin, new FrontierAnswer(queryId, self, source.isPartial() ? self : List.of(), frontier));
   }
 }

@@ -34,6 +34,7 @@ public final class QueryRounds {
     private final boolean viewOnly;
     private final Set<String> sites = new TreeSet<>();
     private final Set<Long> answeredServers = new TreeSet<>();
+    private final Set<Long> partialServers = new TreeSet<>();
     private final Map<String, List<FrontierAnswer>> answersBySite = new HashMap<>();
     private final Set<String> completeSites = new TreeSet<>();
     private final Set<String> directSites = new TreeSet<>();
@@ -91,6 +92,11 @@ public final class QueryRounds {
       directSites.add(site);
     }
 
+    /** Returns whether {@code server} has answered for all that it has ever delivered. */
+    public boolean hasWholeAnswer(long server) {
+      return answeredServers.contains(server) && !partialServers.contains(server);
+    }
+
     /** Returns the servers whose answers the round has. */
     public List<Long> listAnsweredServers() {
       return List.copyOf(answeredServers);
@@ -124,6 +130,7 @@ public final class QueryRounds {
       // The answer of a part of the site that is still merging would name its backlog.
       if (answer.servers().stream().allMatch(this::isAsked)) {
         answeredServers.addAll(answer.servers());
+        partialServers.addAll(answer.partialServers());
         answers.add(answer);
       }
     }
@@ -216,6 +223,10 @@ public final class QueryRounds {
         : (int) roster.getMembers().stream().filter(server -> !view.contains(server)).count();
   }
 
+  public boolean isInView(long server) {
+    return view.contains(server);
+  }
+
   public void onMessage(Endpoint origin, QueryMessage message) {
     switch (message) {
       case QueryMessage.DeliveredQuery query -> queries.onDeliveredQuery(origin, query);
@@ -262,6 +273,7 @@ public final class QueryRounds {
         new FrontierAnswer(
             request.queryId,
             siteMembers.stream().filter(round.answeredServers::contains).toList(),
+            List.copyOf(round.partialServers),
             round.getFrontier(this::isOwnSite)));
     return true;
   }

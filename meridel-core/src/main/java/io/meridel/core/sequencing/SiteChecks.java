@@ -107,7 +107,7 @@ final class SiteChecks {
         return round.findSiteFrontier(site, this::isFailedPreviousServer);
       }
       List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
-      return Set.copyOf(round.listAnsweredServers()).containsAll(servers)
+      return servers.stream().allMatch(round::hasWholeAnswer)
           ? round.findSiteFrontier(site, _ -> true)
           : null;
     }
@@ -121,7 +121,7 @@ final class SiteChecks {
     private boolean hasAllAnswers() {
       Set<Long> silentServers = new HashSet<>(links.getRoster().getMembers());
       silentServers.addAll(unknownServers);
-      round.listAnsweredServers().forEach(silentServers::remove);
+      silentServers.removeIf(round::hasWholeAnswer);
       return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
           && (round.isComplete(_ -> true)
               || silentServers.stream().allMatch(this::isFailedPreviousServer));

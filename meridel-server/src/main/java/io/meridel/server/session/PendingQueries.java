@@ -8,6 +8,7 @@ import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
@@ -87,7 +88,7 @@ final class PendingQueries implements NodeListener {
     loop.execute(
         () -> {
           Frontier frontier = loop.getNode().findCurrentFrontier(subjectHashes);
-          if (frontier == null || previousServers.isEmpty()) {
+          if (frontier == null || previousServers.stream().allMatch(id -> id == Ids.NONE)) {
             completeOrFail(result, frontier, "this server is catching up");
           } else {
             loop.getNode()

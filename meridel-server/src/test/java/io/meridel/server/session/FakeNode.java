@@ -154,6 +154,7 @@ public final class FakeNode {
                   }
                   case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
                   case "hasDeliveredRuns" -> false;
+                  case "isServing" -> true;
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)

@@ -7,6 +7,7 @@ import io.meridel.checker.Stamp;
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
+import io.meridel.core.node.FrontierAnswers;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
@@ -48,6 +49,8 @@ public final class SimulatedClient {
   private SimulatedServer server;
   private @Nullable PublishSession session;
   private Predicate<Publisher.Stored> acknowledgementFilter = stored -> true;
+  private @Nullable SimulatedServer contactServer;
+  private long contactIncarnation;
   private boolean named;
   private long overloadTimeoutMicros = Long.MAX_VALUE;
   private long answeredSequence;
@@ -177,6 +180,7 @@ public final class SimulatedClient {
         .subList((int) answeredSequence, outbox.size())
         .forEach(message -> message.previousSitePast = Frontier.EMPTY);
     trace(() -> "restarts from sequence " + (answeredSequence + 1));
+    contactServer = null;
     context = new CausalContext();
     context.include(token);
     state =
@@ -205,6 +209,12 @@ public final class SimulatedClient {
    */
   public void setAcknowledgementFilter(Predicate<Publisher.Stored> filter) {
     acknowledgementFilter = filter;
+  }
+
+  /** Transmits nothing until the result is run. */
+  Runnable suspend() {
+    retryMicros = Long.MAX_VALUE;
+    return () -> retryMicros = 0;
   }
 
   /** Delays the runs of the open session in the network until the result is run. */
@@ -296,7 +306,7 @@ public final class SimulatedClient {
       message.sendProcess = server.getProcess();
       message.deliveredAtSend = server.getNode().getDelivered();
       message.sendSiteIndex = server.getSiteIndex();
-      message.previousSitePast = message.deliveredAtSend;
+      message.previousSitePast = hasAddedPeer() ? Frontier.EMPTY : message.deliveredAtSend;
     }
     simulation.getSettings().messageDecorator.accept(message);
     newCauseTokens.clear();
@@ -308,9 +318,35 @@ public final class SimulatedClient {
     return message;
   }
 
+  /** Such a server can hold a second copy while the next server's roster lacks it; see causal-2. */
+  private boolean hasAddedPeer() {
+    int initialCount =
+        simulation.getSettings().siteSizes.stream().mapToInt(Integer::intValue).sum();
+    return simulation.getServers().stream()
+        .skip(initialCount)
+        .anyMatch(added -> !added.equals(server));
+  }
+
   private void enqueue(List<SentMessage> run, @Nullable Frontier firstToken) {
-    state.setServer(server.getName());
+    updateContact();
     state.enqueue(run.size(), sumPayloadBytes(run), firstToken, run);
+  }
+
+  /** Each process of a server takes a new connection. */
+  private void updateContact() {
+    long incarnation = server.isRunning() ? server.getNode().getIncarnation() : contactIncarnation;
+    if (!server.equals(contactServer) || incarnation != contactIncarnation) {
+      contactServer = server;
+      contactIncarnation = incarnation;
+      state.setServer(server.getName());
+    }
+  }
+
+  /** Gives the client its server's frontier, as the library's periodic query does. */
+  void refreshFrontier() {
+    updateContact();
+    FrontierAnswers.answerQuery(
+        server.getNode(), ProducerState.REFRESH_QUERY, () -> {}, state::onFrontier);
   }
 
   private static int sumPayloadBytes(List<SentMessage> run) {
@@ -333,7 +369,7 @@ public final class SimulatedClient {
     if (current == null || !state.isSessionOpen() || !current.isProcessAlive()) {
       closeSession();
       trace(() -> "opens a session at " + server);
-      state.setServer(server.getName());
+      updateContact();
       state.startSession();
       progressMicros = environment.getNowMicros();
       current =
@@ -372,9 +408,12 @@ public final class SimulatedClient {
     if (state.getInFlightRunCount() == 0) {
       progressMicros = environment.getNowMicros();
     }
-    if (answer.followsPreviousServers()) {
+    if (answer.complete()) {
       outbox.subList((int) answeredSequence, outbox.size()).stream()
-          .filter(message -> message.sendSiteIndex == server.getSiteIndex())
+          .filter(
+              message ->
+                  message.sendSiteIndex == server.getSiteIndex()
+                      && !Objects.equals(message.sendProcess, server.getProcess()))
           .forEach(message -> message.previousSitePast = Frontier.EMPTY);
     }
     state.onFrontier(answer);

@@ -307,6 +307,107 @@ class ResendScenarioTest {
   }
 
   @Test
+  void serverThatIsNotAddedYetDoesNotHoldItsClientInAnIsolatedSite() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer member = sites.getServer("site1-1");
+    SimulatedServer unlisted = sites.simulation.addServer(member);
+    unlisted.start();
+    sites.runFor(2 * SECOND);
+    sites.isolate(sites.simulation.getSite(2));
+    sites.runFor(2 * SECOND);
+    SimulatedClient client = sites.simulation.addClient(unlisted);
+    client.refreshFrontier();
+
+    SentMessage message = client.publish();
+    client.moveTo(member);
+
+    sites.waitForDelivery(message, List.of(member), SECOND);
+  }
+
+  @Test
+  void firstServerWithAnEmptyDiskGivesNoFrontierForItsPreviousOne() {
+    splitSites();
+    publishHold(addClient("site1-1"));
+    SimulatedClient client = addClient("site1-1");
+    north.forEach(SimulatedServer::kill);
+    SentMessage release = sendRetained(client, true);
+    north.getFirst().wipeDisk();
+    north.getFirst().start();
+    scenario.runFor(SECOND);
+
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+
+    assertUndelivered(release, south);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstServerWithAnEmptyDiskDoesNotAnswerForItsPreviousOne(boolean returnsBeforeFailover) {
+    Runnable heal = splitSites();
+    SentMessage hold = publishHold(addClient("site1-1"));
+    SimulatedClient client = addClient("site1-1");
+    north.forEach(SimulatedServer::kill);
+    SentMessage release = sendRetained(client, true);
+    Runnable resumeClient = returnsBeforeFailover ? client.suspend() : () -> {};
+    client.moveTo(south.getFirst());
+    scenario.runFor(2 * SECOND);
+    heal.run();
+    north.getFirst().wipeDisk();
+    north.getFirst().start();
+    scenario.runFor(8 * SECOND);
+    resumeClient.run();
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+
+    assertUndelivered(release, south);
+    north.getLast().start();
+    scenario.runFor(5 * SECOND);
+    assertDeliveryOrder(hold, release, south);
+  }
+
+  @Test
+  void otherSiteAnswersABarrierForAnAbsentSiteOfOneServer() {
+    Scenario sites = new Scenario(new Settings(List.of(1, 3)));
+    SimulatedClient client = sites.simulation.addClient(sites.getServer("site1-1"));
+    sites.getServer("site2-3").kill();
+    sites.runFor(2 * SECOND);
+    sites.getServer("site1-1").kill();
+    SentMessage message = client.publish();
+    client.moveTo(sites.getServer("site2-1"));
+    sites.runFor(4 * SECOND);
+    assertThat(message.isHeld()).isTrue();
+
+    sites.getServer("site2-3").start();
+
+    sites.waitForDelivery(message, List.of(client.getServer()), 10 * SECOND);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "causal-2", message = "the release is held")
+  void failoverWaitsForASecondCopyAtAServerThatTheRosterLacks() {
+    Settings settings = new Settings(List.of(1, 2));
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer first = sites.getServer("site1-1");
+    sites.isolate(sites.simulation.getSite(2));
+    SimulatedServer added = sites.simulation.addServer(first);
+    added.start();
+    sites.runFor(2 * SECOND);
+    SimulatedCommand.addServer(sites.simulation, first, added).await();
+    sites.publishAndWait(sites.simulation.addClient(first));
+    SimulatedClient client = sites.simulation.addClient(first);
+
+    SentMessage release = client.publish();
+    client.moveTo(sites.getServer("site2-1"));
+    sites.runFor(3 * SECOND);
+
+    assertThat(release.isHeld()).as("the release is held").isTrue();
+  }
+
+  @Test
   void firstServerAnswersABarrierWhileTwoOthersAreAbsent() {
     Scenario sites = new Scenario(2, 4);
     List<SimulatedServer> site = sites.simulation.getSite(1);

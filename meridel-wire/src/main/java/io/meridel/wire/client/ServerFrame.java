@@ -107,12 +107,12 @@ public sealed interface ServerFrame {
    * What the server had delivered after it received {@link ClientFrame.GetFrontier}, and the
    * acknowledged values that the query's retained messages replace.
    *
-   * @param followsPreviousServers whether {@code frontier} also follows the deliveries of the
-   *     query's previous servers. Otherwise the session must name them in its {@link
+   * @param complete whether the server is ready and in the roster, and {@code frontier} also
+   *     follows the query's previous servers. Otherwise the session must name those in its {@link
    *     ClientFrame.DeclareUnknownPast}.
    */
   @Tag(62)
-  record SessionFrontier(long session, Frontier frontier, boolean followsPreviousServers)
+  record SessionFrontier(long session, Frontier frontier, boolean complete)
       implements ServerFrame {}
 
   /** Answers {@link ClientFrame.GetCurrentFrontier} in the same way. */

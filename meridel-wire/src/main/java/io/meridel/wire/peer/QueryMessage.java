@@ -21,8 +21,13 @@ public sealed interface QueryMessage extends RoutedMessage {
   @Tag(165)
   record SiteQuery(long queryId, boolean viewOnly) implements QueryMessage {}
 
-  /** {@code frontier} joins the answers of {@code servers}. */
+  /**
+   * {@code frontier} joins the answers of {@code servers}.
+   *
+   * @param partialServers those that may lack what they had delivered with a previous disk
+   */
   @Tag(166)
-  record FrontierAnswer(long queryId, List<Long> servers, Frontier frontier)
+  record FrontierAnswer(
+      long queryId, List<Long> servers, List<Long> partialServers, Frontier frontier)
       implements QueryMessage {}
 }
