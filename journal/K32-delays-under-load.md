@@ -18,11 +18,12 @@ K32 to K37 were recorded by the developers, and K43 and K44 were found by indepe
 
 ## Runs of 0.3.0
 
-Each ran once, on 8 cores of a busy machine. The original runs need more cores, and have not been repeated at their size.
+Each ran once, on 8 cores of a busy machine. The original runs need more cores, and have not been repeated at their size. All but the audit included the
+attempt at [time-4](time-4-full-link-of-two-sites.md), which affects views of two sites.
 
 | Run | Result |
 |---|---|
-| `audit-local --minutes 10 --seed 1993183711 --log-budget 512MiB`, with logged grants, before [time-4](time-4-full-link-of-two-sites.md) | Mostly under 15% of the cores were idle. `P6` failed in 64 of 503 intervals, `MEMBERSHIP` and `GROUPS` in 26 samples, `MQTT_RESUME` 50 times and `STATE_AGE` once, by a timeout. In the traced merge the subscribers' lag was near 0, and servers waited for backlog to arrive. |
+| `audit-local --minutes 10 --seed 1993183711 --log-budget 512MiB`, with logged grants | Mostly under 15% of the cores were idle. `P6` failed in 64 of 503 intervals, `MEMBERSHIP` and `GROUPS` in 26 samples, `MQTT_RESUME` 50 times and `STATE_AGE` once, by a timeout. In the traced merge the subscribers' lag was near 0, and servers waited for backlog to arrive. |
 | `fault-runs flapping --sites 7 --rate 1000 --duration 2m` | Passed, with a worst interval of 552 ms. Before time-3, 14 sites had 24 s; their 28 servers need 11 cores. |
 | `fault-runs held --sites 4 --rounds 2` | Failed: the four merges took 8.9, 11.2, 6.4 and 6.6 s, against 10 s. Every p99 was under 1 s. The traced run had 19.5 and 9.6 s. |
 | `fault-runs rolling` | Passed, with a worst interval of 197 ms |

@@ -1,4 +1,4 @@
-# time-4: with two sites, admission never noticed a full link
+# time-4: with two sites, admission never notices a full link (open)
 
 ## Symptom
 
@@ -9,14 +9,12 @@ split, and light apps' messages were 15 s late at the other site.
 
 Admission follows the lower median of the lag over the view's sites. Of two sites that is always the publisher's own, which no link delays.
 
-## Fix
+## Failed attempt
 
-With two sites the higher lag counts. A site is then throttled by its uplink, as it already was with three.
+Taking the higher lag of two sites kept the light apps under 1 s. But that lag does not say whether the link or the other site is slow. With disks of up to 500 ms at the other
+site, the healthy site's limit fell from 8 MB/s to 42 kB/s, and its own messages stalled. That is worse, so the change was undone. A fix needs a signal of the link's own queue.
 
-## Cost
+## Tests
 
-In a view of two sites, a site that delivers slowly throttles the other site's heavy publishers, until it leaves the view.
-
-## Test
-
-`DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher`. Without the fix, all 200 light messages are over 1 s late. It passes at seeds 1 to 4.
+`DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` is expected to fail: all 200 light messages are over 1 s late.
+`slowDisksOfOneOfTwoSitesDoNotThrottleTheOther` fails with the attempt.

@@ -102,6 +102,7 @@ class DelayBoundScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "time-4", message = "P6: site2-1 got \\d+ of \\d+ messages after 1000 ms")
   void fullLinkBetweenTwoSitesThrottlesTheBulkPublisher() {
     Scenario scenario = new Scenario(2, 2);
     SimulatedServer server = scenario.getServer("site1-1");
@@ -147,6 +148,18 @@ class DelayBoundScenarioTest {
     scenario.runFor(10 * SECOND);
 
     checkLatency(scenario, client, "site1-2", 5 * SECOND);
+  }
+
+  @Test
+  void slowDisksOfOneOfTwoSitesDoNotThrottleTheOther() {
+    Scenario scenario = new Scenario(2, 2);
+    SimulatedClient client =
+        scenario.startTraffic(scenario.getServer("site1-1"), 50, 2, PAYLOAD_BYTES);
+    scenario.runFor(2 * SECOND);
+
+    scenario.simulation.getSite(2).forEach(server -> server.slowDisk(500 * MILLISECOND));
+
+    checkLatency(scenario, client, "site1-1", 25 * SECOND);
   }
 
   @Test

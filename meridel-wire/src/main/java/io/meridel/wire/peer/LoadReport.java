@@ -52,8 +52,7 @@ public record LoadReport(
     List<Lags> lags = listLags(sites, ownSource);
     return new LoadReport(
         new Lags(
-            // The lower median of two sites would be the own one, which is behind no link.
-            selectHighest(lags, Lags::lagMillis, lags.size() == 2 ? 1 : lags.size() / 2 + 1),
+            selectMedian(lags, Lags::lagMillis),
             Math.max(
                 selectCommon(lags, Lags::busyLagMillis), ownSite.getLags(ownSource).siteLagMillis),
             0,
