@@ -19,6 +19,10 @@ The floor passes no subscriber that has made progress in the last 30 s or waits 
   sends that were already in a stream got no outcome.
 - A filtered durable subscription takes no part, since its spill files keep less.
 
+**Open:** a persistent MQTT session delivers only after its server has caught up with a witness. With the lease, sends at other servers filled the log, the session
+stopped, and after 30 s it was trimmed all the same. Its lease now ends when the log takes no more session records, and its spill files and their quota take over. To keep it
+whole, every server of the cluster would have to refuse sends for one MQTT client. That was not tried.
+
 ## Cost
 
 A finite log must end a reader that is slower than the sends, or slow them, and the brief asks for the second. So a slow subscriber now fills its server's log, as a durable
@@ -27,7 +31,7 @@ stops has this effect for at most 30 s, in place of 0.5 to 4 s, and only if the 
 
 ## Tests
 
-`SlowReaderTest` has native and MQTT subscribers on real processes. `HistoryScenarioTest.subscriberThatReadsVerySlowlyIsNotTrimmed`,
+`SlowReaderTest` has native and MQTT subscribers on real processes, and its `persistentSessionThatOtherServersOutrunMissesNothing` is expected to fail. `HistoryScenarioTest.subscriberThatReadsVerySlowlyIsNotTrimmed`,
 `slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` and `pauseIsSafeUntilStallTimeoutEvenIfLiveTrafficTurnsLogOver`, and
 `ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber`. The last three replace tests that demanded the trim. The subscriber of
 `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` read a message a second, and now reads none.

@@ -209,7 +209,7 @@ final class DurableReader implements Subscription {
 
   private Subscription openJournalReader() {
     Subscription reader = journalOpener.apply(cursor);
-    if (pins.findFilteredCopy(name) != null) {
+    if (SessionPins.isPinName(name) || pins.findFilteredCopy(name) != null) {
       reader.allowTrimming();
     }
     return reader;

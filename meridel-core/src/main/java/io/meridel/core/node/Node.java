@@ -154,7 +154,7 @@ public interface Node {
   }
 
   /** See {@link io.meridel.core.subscription.CursorLeases#renewLease}. */
-  void renewCursorLease(String key, String clientName, Frontier cursor);
+  void renewCursorLease(String key, String clientName, boolean persistent, Frontier cursor);
 
   void releaseCursorLease(String key);
 

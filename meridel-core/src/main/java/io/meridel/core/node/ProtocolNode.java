@@ -302,8 +302,8 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public void renewCursorLease(String key, String clientName, Frontier cursor) {
-    parts.subscriptions.getCursorLeases().renewLease(key, clientName, cursor);
+  public void renewCursorLease(String key, String clientName, boolean persistent, Frontier cursor) {
+    parts.subscriptions.getCursorLeases().renewLease(key, clientName, persistent, cursor);
   }
 
   @Override

@@ -181,6 +181,9 @@ public final class RetentionAssembly {
     sessionPins.tick(parts.budget.isFull());
     parts.budget.setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
+    if (!parts.budget.canPublishState()) {
+      parts.subscriptions.getCursorLeases().releasePersistentLeases();
+    }
     parts.leases.tick();
     readerPin.tick(reclaimer.getMissingBytes());
     long pinIndex =

@@ -5,6 +5,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.wire.Frontier;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -12,7 +13,7 @@ import java.util.Objects;
  * closed and reopened to save memory, so the readers' positions do not protect their history.
  */
 public final class CursorLeases {
-  private record Lease(String clientName, long renewedAtMicros) {}
+  private record Lease(String clientName, boolean persistent, long renewedAtMicros) {}
 
   private final Context context;
   private final CursorLocator locator;
@@ -30,15 +31,28 @@ public final class CursorLeases {
   /**
    * Keeps the history after {@code cursor} for {@link HistoryReaders#STALL_TIMEOUT_MICROS}. The
    * cursor of a {@code key} only advances until {@link #releaseLease}.
+   *
+   * @param persistent whether the client's session must write records in order to read
    */
-  public void renewLease(String key, String clientName, Frontier cursor) {
-    leasesByKey.putLast(key, new Lease(clientName, context.getNow()));
+  public void renewLease(String key, String clientName, boolean persistent, Frontier cursor) {
+    leasesByKey.putLast(key, new Lease(clientName, persistent, context.getNow()));
     cursors.putCursor(key, cursor, 0);
   }
 
   public void releaseLease(String key) {
     leasesByKey.remove(key);
     cursors.removeCursor(key);
+  }
+
+  /**
+   * A persistent session cannot read while the log takes no records, so its lease would deadlock.
+   */
+  public void releasePersistentLeases() {
+    leasesByKey.entrySet().stream()
+        .filter(entry -> entry.getValue().persistent())
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::releaseLease);
   }
 
   /** Names the clients with the oldest leased cursor. */

@@ -120,7 +120,7 @@ final class SessionReader implements Subscriber.Sink {
     this.recorder = recorder;
     this.mayHavePin = recorder.isPersistent();
     this.listener = listener;
-    this.lease = new CursorLease(services, executor, this::describeClient, this::findLaggingCursor);
+    this.lease = new CursorLease(services, executor, this, this::findLaggingCursor);
     this.loader =
         new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
     this.replays =
@@ -367,6 +367,11 @@ final class SessionReader implements Subscriber.Sink {
       suspend();
     }
     return !flow.holdsMemory();
+  }
+
+  @Override
+  public boolean isPersistent() {
+    return recorder.isPersistent();
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class CursorLease {
   private final String key = Long.toString(LAST_ID.incrementAndGet());
   private final SessionServices services;
   private final EventExecutor executor;
-  private final Supplier<String> clientName;
+  private final Subscriber.Sink client;
   private final Supplier<@Nullable Frontier> laggingCursor;
   private volatile boolean acquired;
   private boolean renewalScheduled;
@@ -28,11 +28,11 @@ public final class CursorLease {
   public CursorLease(
       SessionServices services,
       EventExecutor executor,
-      Supplier<String> clientName,
+      Subscriber.Sink client,
       Supplier<@Nullable Frontier> laggingCursor) {
     this.services = services;
     this.executor = executor;
-    this.clientName = clientName;
+    this.client = client;
     this.laggingCursor = laggingCursor;
   }
 
@@ -69,7 +69,7 @@ public final class CursorLease {
   /** Runs on the node's thread. */
   void renewAtNode(Node node, Frontier cursor) {
     acquired = true;
-    node.renewCursorLease(key, clientName.get(), cursor);
+    node.renewCursorLease(key, client.describeClient(), client.isPersistent(), cursor);
   }
 
   private void scheduleRenewal() {

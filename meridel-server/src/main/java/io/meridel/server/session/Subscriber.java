@@ -71,6 +71,11 @@ public final class Subscriber {
     /** Names the client for operators. Any thread may call it. */
     String describeClient();
 
+    /** Returns whether its deliveries wait for writes of a persistent session. Thread-safe. */
+    default boolean isPersistent() {
+      return false;
+    }
+
     /** Returns for how long a client that must send pings has sent nothing. Thread-safe. */
     default long getSilenceMillis() {
       return 0;
@@ -115,7 +120,7 @@ public final class Subscriber {
             SessionPins.isPinName(durableName) ? "" : durableName);
     this.lease =
         durableName.isEmpty() || SessionPins.isPinName(durableName)
-            ? new CursorLease(services, executor, sink::describeClient, this::findLaggingCursor)
+            ? new CursorLease(services, executor, sink, this::findLaggingCursor)
             : null;
     services.subscriptions.acquire(1);
     try {

@@ -12,6 +12,7 @@ import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.process.ProcessCluster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -22,10 +23,12 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.eclipse.paho.client.mqttv3.MqttAsyncClient;
 import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
 import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,9 +48,16 @@ class SlowReaderTest {
   private final AtomicInteger receivedCount = new AtomicInteger();
   private volatile String failure = "";
   private volatile long delayNanos;
+  private BooleanSupplier isConnected = () -> true;
 
   @ParameterizedTest
-  @CsvSource({"native, #, 0, 1000", "native, bulk/#, 0, 1000", "mqtt, #, 0, 50", "mqtt, #, 1, 200"})
+  @CsvSource({
+    "native, #, 0, 1000",
+    "native, bulk/#, 0, 1000",
+    "mqtt, #, 0, 50",
+    "mqtt, #, 1, 200",
+    "session, #, 1, 200"
+  })
   void slowReaderMakesItsServerRefuseAndMissesNothing(
       String protocol, String filter, int qos, long delayMillis) throws Exception {
     LocalCluster cluster =
@@ -55,7 +65,9 @@ class SlowReaderTest {
     delayNanos = Duration.ofMillis(delayMillis).toNanos();
     MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-1"));
     try (AutoCloseable _ =
-        protocol.equals("mqtt") ? subscribeMqtt(cluster, filter, qos) : subscribeNative(filter)) {
+        protocol.equals("native")
+            ? subscribeNative(filter)
+            : subscribeMqtt(cluster, filter, qos, protocol.equals("session"))) {
       int storedCount = publishUntilRefused(publisher, 0);
       Thread.sleep(SLOW_DURATION);
       storedCount = publishUntilRefused(publisher, storedCount);
@@ -64,17 +76,40 @@ class SlowReaderTest {
       assertThat(cluster.fetchStatus("site1-1").at("/log/pinnedBy").toString())
           .contains("subscriber ");
       delayNanos = 0;
-      AtomicInteger totalCount = new AtomicInteger(storedCount);
-      waitUntil(
-          "all messages are stored",
-          () ->
-              totalCount.updateAndGet(count -> publishUntilRefused(publisher, count))
-                  == MESSAGE_COUNT);
+      publishRemainder(publisher, storedCount);
       waitUntil(
           "the subscriber has all messages",
           () -> !failure.isEmpty() || receivedCount.get() == MESSAGE_COUNT);
       assertThat(failure).isEmpty();
     }
+  }
+
+  /** Its server must not wait for it, since the session cannot read while that server is behind. */
+  @Test
+  @ExpectedFailure(bug = "K7", message = "(?s).*messages of the persistent session.*")
+  void persistentSessionThatOtherServersOutrunMissesNothing() throws Exception {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    delayNanos = Duration.ofMillis(200).toNanos();
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-2"));
+    try (AutoCloseable _ = subscribeMqtt(cluster, "#", 1, true)) {
+      publishRemainder(publisher, 0);
+      delayNanos = 0;
+
+      waitUntil(
+          "the session has all messages or has ended",
+          () -> !isConnected.getAsBoolean() || receivedCount.get() == MESSAGE_COUNT);
+      assertThat(receivedCount).as("messages of the persistent session").hasValue(MESSAGE_COUNT);
+    }
+  }
+
+  private static void publishRemainder(MeridelClient publisher, int storedCount) {
+    AtomicInteger totalCount = new AtomicInteger(storedCount);
+    waitUntil(
+        "all messages are stored",
+        () ->
+            totalCount.updateAndGet(count -> publishUntilRefused(publisher, count))
+                == MESSAGE_COUNT);
   }
 
   /** Returns the number of messages that are stored afterwards. */
@@ -119,13 +154,15 @@ class SlowReaderTest {
             });
   }
 
-  private AutoCloseable subscribeMqtt(LocalCluster cluster, String filter, int qos)
-      throws Exception {
+  private AutoCloseable subscribeMqtt(
+      LocalCluster cluster, String filter, int qos, boolean persistent) throws Exception {
     String uri = "tcp://" + cluster.describeServer("site1-1").mqtt();
     MqttAsyncClient client = new MqttAsyncClient(uri, "slow", new MemoryPersistence());
     MqttConnectOptions options = new MqttConnectOptions();
     options.setKeepAliveInterval(0);
+    options.setCleanSession(!persistent);
     client.connect(options).waitForCompletion();
+    isConnected = client::isConnected;
     client
         .subscribe(filter, qos, (_, message) -> processPayload(message.getPayload()))
         .waitForCompletion();
