@@ -8,44 +8,33 @@ import io.meridel.wire.message.MessageId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The delivered side streams that start after a gap in their producer's numbers. A past that
  * contains such a stream implies that producer's earlier messages, although no frontier names them.
  */
 public final class GapStarts {
-  /** The streams that were delivered when it was taken. Any thread may use it. */
-  final class Snapshot {
-    private final int startCount = starts.size();
-
+  /** The streams that were delivered when it was taken. It is immutable. */
+  record Snapshot(Map<ProducerId, List<GapStart>> startsByProducer) {
     /** {@code past} must be from the time of this snapshot. */
     boolean implies(CausalPast past, MessageId message) {
-      Queue<Entry> entries = entriesByProducer.get(message.producer().getNumberingKey());
-      return entries != null
-          && entries.stream()
-              .anyMatch(
-                  entry ->
-                      entry.index < startCount
-                          && message.sequence() < entry.start.firstSequence()
-                          && past.contains(entry.start.stream(), 1));
+      return startsByProducer.getOrDefault(message.producer().getNumberingKey(), List.of()).stream()
+          .anyMatch(
+              start ->
+                  message.sequence() < start.firstSequence() && past.contains(start.stream(), 1));
     }
   }
 
-  private record Entry(int index, GapStart start) {}
-
   private final Set<GapStart> starts = new LinkedHashSet<>();
-  private final Map<ProducerId, Queue<Entry>> entriesByProducer = new ConcurrentHashMap<>();
+  private @Nullable Snapshot snapshot;
 
   /** Applies a record. Records of other kinds and repeated records have no effect. */
   public void apply(ControlRecord record) {
     if (record instanceof GapStart start && starts.add(start)) {
-      entriesByProducer
-          .computeIfAbsent(start.producer(), _ -> new ConcurrentLinkedQueue<>())
-          .add(new Entry(starts.size() - 1, start));
+      snapshot = null;
     }
   }
 
@@ -55,6 +44,9 @@ public final class GapStarts {
   }
 
   Snapshot takeSnapshot() {
-    return new Snapshot();
+    if (snapshot == null) {
+      snapshot = new Snapshot(starts.stream().collect(Collectors.groupingBy(GapStart::producer)));
+    }
+    return snapshot;
   }
 }
