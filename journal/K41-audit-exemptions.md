@@ -13,7 +13,7 @@ predated their [second copy](K8-second-copy.md). The 58% counted deliveries acro
 ## Fix
 
 A moving subscriber may be trimmed only if the rule permits it at some server: it lags by half of the unpinned budget, or that server was wiped after
-its oldest unread message was sent. A durable subscription may be trimmed only after two servers were wiped. The share of `P6` counts the deliveries
+its oldest unread message was sent. A durable subscription may be trimmed only if two servers were wiped since then. The record does not say whether those had its copies. The share of `P6` counts the deliveries
 within the sender's component.
 
 The 10 s after each fault stay exempt, for its own servers and links only. [Verification](../docs/verification.md) lists the other exemptions.

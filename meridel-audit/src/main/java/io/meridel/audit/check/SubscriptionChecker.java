@@ -125,7 +125,8 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
               server, closed.time() - LivenessChecker.TIMEOUT_MILLIS, Math.max(0, closed.time()));
       case Closed.SESSION_LOST, Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {
-            case DURABLE, DETACHED -> trimmingRule.isPermittedForDurable(closed.time());
+            case DURABLE, DETACHED ->
+                trimmingRule.isPermittedForDurable(subscription, closed.time());
             case FAILOVER, ROAMING, MQTT5, MOVING_SESSION ->
                 trimmingRule.isPermittedAtAnyServer(subscription, closed.time());
             case REPLAY -> history.hasTrimmed(server);

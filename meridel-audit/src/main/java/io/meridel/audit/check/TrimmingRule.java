@@ -30,25 +30,32 @@ record TrimmingRule(History history, Topology topology) {
    */
   boolean isPermittedAtAnyServer(Subscription subscription, int time) {
     List<Integer> unreadMessages = listUnreadMessages(subscription, time);
-    int cursorTime =
-        unreadMessages.stream()
-            .filter(message -> history.getResult(message) == Result.STORED)
-            .map(message -> history.getBurst(message).sent())
-            .filter(sent -> subscription.opened.kind().matchesChannel(sent.channel()))
-            .mapToInt(sent -> sent.time())
-            .reduce(subscription.getLastTime(), Math::min);
+    int cursorTime = findCursorTime(subscription, unreadMessages);
     long lagBytes = estimateLagBytes(unreadMessages);
     return IntStream.range(0, history.getServerCount())
         .anyMatch(server -> isPermittedAtServer(server, lagBytes, cursorTime, time));
   }
 
-  /** A durable subscription loses messages only with the disks of all its copies. */
-  boolean isPermittedForDurable(int time) {
+  /** A durable subscription loses a message only with two disks that were wiped after its send. */
+  boolean isPermittedForDurable(Subscription subscription, int time) {
+    int start =
+        findCursorTime(subscription, listUnreadMessages(subscription, time))
+            - topology.recoveryMillis;
     return IntStream.range(0, history.getServerCount())
             .filter(history::hasTrimmed)
-            .filter(server -> topology.findLastWipe(server, 0, time).isPresent())
+            .filter(server -> topology.findLastWipe(server, start, time).isPresent())
             .count()
         >= DURABLE_COPY_COUNT;
+  }
+
+  /** Returns the send time of the oldest unread match, or that of the last delivery if earlier. */
+  private int findCursorTime(Subscription subscription, List<Integer> unreadMessages) {
+    return unreadMessages.stream()
+        .filter(message -> history.getResult(message) == Result.STORED)
+        .map(message -> history.getBurst(message).sent())
+        .filter(sent -> subscription.opened.kind().matchesChannel(sent.channel()))
+        .mapToInt(sent -> sent.time())
+        .reduce(subscription.getLastTime(), Math::min);
   }
 
   /** The history of a wiped server begins at a peer's baseline, whatever the subscriber's lag. */

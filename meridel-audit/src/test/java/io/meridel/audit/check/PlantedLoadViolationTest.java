@@ -140,6 +140,8 @@ class PlantedLoadViolationTest {
     run.extraEvents.add(new Closed(30_000, "a/" + kind, Closed.CURSOR_TRIMMED));
     run.faultLog.add("25 28 wipe a");
     assertFailedChecks(Check.SESSIONS);
+    run.faultLog.add("1 2 wipe b");
+    assertFailedChecks(Check.SESSIONS);
     run.faultLog.add("28 29 wipe b");
     assertFailedChecks();
   }
