@@ -16,6 +16,9 @@ demands that the hold goes. In the other its first copy was stored at site A dur
 outbox are the same in both, and P10 forbids waiting. The hold stays, since an extra one is safer than a missing one. A message behind a
 [site barrier](ordering-8-failover-overtakes-cause.md) has the same pair, with a hold at its old site just before or just after the call of `publish`.
 
+That proof covers only the split. After the heal a query round could show that no other copy exists, and a record could then remove the hold. That was not built: it needs a
+durable entry for each such message, and each of those records would change the state with no event, as in [record-5](record-5-duplicate-changes-state.md).
+
 That stable frontier was at first only in memory, so a server that restarted in the split replaced only the producer's own values again. The journal now keeps it.
 
 **Cost.** Such a retained run waits for a query round, and up to 3 s while a server of the view does not answer. While there are retained values and traffic,

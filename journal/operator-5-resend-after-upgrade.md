@@ -12,8 +12,8 @@
 from 0.1.0. B is the same in all four. The first case makes P10 demand delivery now, under some id. Only the id without a digest is right in the second. It gives a duplicate in the third, and
 loses an acknowledged message in the fourth. Comparing contents at the heal fails too: the sides have delivered different ids by then, and A's servers may have released the body.
 
-An app whose last message came from A could be made to wait for the heal. The same loss follows, because delivered messages of 0.1.0 are compared by number, and `getLastSequence` at B
-has told the app to use that number. A duplicate is the lesser harm. In the reproduction on real processes the held messages now have no duplicate, and the 10 across the cut still have. The upgrade asks for a heal before the apps move.
+That proof does not cover an app that has moved from A, which may be made to wait. At the heal B gets A's copy as backlog, and could compare the contents. The held copy would have to
+wait for a record of that verdict, and data of 0.1.0 does not say at which site a name last was. This was not built. Going by the number instead would lose other content. In the reproduction on real processes the held messages now have no duplicate, and the 10 across the cut still have. The upgrade asks for a heal before the apps move.
 
 **Cost.** Those batches are read once for each connection.
 

@@ -20,6 +20,9 @@ proof below overlooked that a client can learn of the hold before it publishes. 
 the app has stayed with its site, and P10 demands delivery. In the other they run behind a cut, and A has delivered a hold that only they have, so P3 forbids delivery.
 The client and B's component receive the same bytes in both. An unnamed MQTT client or one of 0.2.0 does not say where it was, so the same holds for it across sites.
 
+The message was never transmitted, so the client could refuse it instead. That was not built. In an isolated site no server can vouch for a failed one, so every failover there would
+stop its producer until `resumePublishing()`. The app could only publish the release again, which would then precede the hold all the same.
+
 **Cost.** One query a second for each client, one more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut. An app that fails over to another site without an
 answer is [held until its own can answer](causal-2-peer-answers-for-failed-server.md). Any such failover takes a query round.
 
