@@ -37,6 +37,9 @@ Pins cost each server a scan of the subjects, and up to an eighth of its budget.
   full and alone for the 15 s that we watched after a Clean Start elsewhere, since it had no space for the messages before that record.
 - Refusing the matching sends at every server once the quota is reached would avoid that deadlock, and was not built. One abandoned client of any user who may subscribe would then stop
   those subjects at all sites for up to 7 days, with no command to end it. And a merge can still bring more than any log holds.
+- The eighth itself is a policy. A quota of all unpinned space, which yields before a refusal, would keep up to about six times as much, and was not built. The same loss
+  remains beyond it, since seven days of a busy filter exceed any budget. Meanwhile one abandoned session would take the history of all other subscribers and the third copies at every server. And
+  the quota would differ between servers, so one that has given a session up could no longer speak for those that are [unreachable](admin-9-disk-replacement-ends-session.md).
 
 ## Cost
 
