@@ -7,7 +7,7 @@
 **Cause.** The older server adopts a baseline, so its copy gets a gap. A subscription with no complete copy did not serve the messages before its gap.
 
 **Fix.** If no server has a complete copy, a reader gets the spilled messages that precede the gap, and then `CURSOR_TRIMMED`. Before a second gap
-joins the first, the copy drops its chunks, since a reader could not tell which of them follow the first. The messages in the gap were stored
+joins the first, the copy drops its chunks if any follow the first, since a reader could not tell those apart. The messages in the gap were stored
 after the older backup, and are in no backup.
 
 **Open.** An adoption discards the journal, and with it the backlog of an unfiltered copy and the matches that were not spilled yet. Postponing the

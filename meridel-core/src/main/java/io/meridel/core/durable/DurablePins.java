@@ -424,7 +424,10 @@ public final class DurablePins implements HistoryPins {
   /** Keeps the matches that a copy's gap covers contiguous, before a second gap joins it. */
   private void dropChunksAfterGap(Member member) {
     JournalRecord.DurableStored stored = member.stored;
-    if (!locator.streams().implies(member.getCopy().cursor(), stored.gap())) {
+    if (!locator.streams().implies(member.getCopy().cursor(), stored.gap())
+        && store
+            .findNextChunk(member, 0, member.getCopy().cursor().join(stored.gap()))
+            .isPresent()) {
       JournalRecord.DurableStored changed =
           new JournalRecord.DurableStored(
               stored.copy(), stored.minIndex(), store.sealChunks(), stored.gap());

@@ -18,8 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DurableMergeScenarioTest {
   private static final String NAME = "board";
 
-  private final Scenario scenario =
-      new Scenario(Settings.createUniform(2, 5).limitBudget(4 << 20), _ -> false);
+  private final Scenario scenario = new Scenario(Settings.createUniform(2, 5).limitBudget(4 << 20));
   private final Simulation simulation = scenario.simulation;
   private final SimulatedServer first = scenario.getServer("site1-1");
   private final SimulatedServer second = scenario.getServer("site2-1");
@@ -81,6 +80,28 @@ class DurableMergeScenarioTest {
     assertThat(app.received)
         .as("the messages after either start")
         .containsAll(DurableApp.listIds(beforeStarts));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "backlogfix-4", message = "the message before the later start")
+  void acknowledgementAfterTheLaterStartSkipsNoEarlierMessage() {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    DurableApp app = new DurableApp(simulation, first, NAME, DurableApp.SUBJECT);
+    SentMessage beforeStart = publishMatch(second);
+    DurableApp late = DurableApp.createDetached(simulation, second, NAME, DurableApp.SUBJECT);
+    late.acknowledge(
+        late.attach(
+            new DurableSubscriptions.Request(
+                new Subscription.Start.Latest(), List.of(DurableApp.SUBJECT), true)));
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received)
+        .as("the message before the later start")
+        .isEqualTo(DurableApp.listIds(List.of(beforeStart)));
   }
 
   /** Returns one message of each side, which precedes only that side's start. */

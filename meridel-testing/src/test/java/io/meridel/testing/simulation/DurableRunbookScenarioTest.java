@@ -261,6 +261,23 @@ class DurableRunbookScenarioTest {
   }
 
   @Test
+  void secondGapKeepsTheMessagesBeforeTheFirstIfNoneLieBetween() {
+    trimUnacknowledgedMessage();
+    List<SimulatedServer> holders = listHolders(NAME);
+
+    for (int gap = 0; gap < 2; gap++) {
+      List<Runnable> restores = holders.stream().map(SimulatedServer::createBackup).toList();
+      turnOverLogs();
+      restores.forEach(Runnable::run);
+      holders.forEach(SimulatedServer::start);
+      scenario.runFor(10 * SECOND);
+    }
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).hasSize(1);
+  }
+
+  @Test
   @ExpectedFailure(bug = "auditfix-1", message = "the backlog in the backup")
   void olderBackupServesAMatchThatWasNotSpilled() {
     SimulatedClient client = simulation.addClient(first);

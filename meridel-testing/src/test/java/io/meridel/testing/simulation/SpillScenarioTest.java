@@ -71,6 +71,8 @@ class SpillScenarioTest {
     assertThat(getSpilledBytes()).isBetween(1L, BUDGET_BYTES / 4);
     for (DurableApp app : apps) {
       app.readAndAcknowledge(Integer.MAX_VALUE);
+      assertThat(app.error).isNull();
+      assertThat(app.trimmed).isFalse();
       int firstIndex = app.name.startsWith("late") ? releases.size() - app.received.size() : 0;
       assertThat(app.received)
           .isNotEmpty()
