@@ -16,10 +16,13 @@ After a pause of 0.4 s, the messages of clean sessions wait for the links and a 
 
 **Open.** A run that was already being stored, and a clean session's message at a server that is cut off whose clock omits the pause, or that needs over 10 s to catch up. The late copy is a repeat, which QoS 1 allows, but it can follow the release.
 
-**Why no fix is complete.** Two servers that have stored a message B must deliver it (P2, P10), and the other side must deliver B's resend and its successor C. At the heal the first copy follows C there,
+**Why no id can end it.** Two servers that have stored a message B must deliver it (P2, P10), and the other side must deliver B's resend and its successor C. At the heal the first copy follows C there,
 unless it is a duplicate by its id. Cancelling it by a record fails, since the first side has delivered it before that record (P7). So the resend needs the id of the first copy.
 
 - In a clean session, nothing but the content identifies a resend, and equal content would merge two real messages.
 - A persistent session could store each id first. Let A precede B, with A stored and its PUBACK sent. The client's resend of A has the bytes of an equal new message under the reused identifier, so it must be stored
   again (P2), and acknowledged before a client that resends one packet at a time shows B. If B's resend then has its old id, the first side delivers A, B, A and drops it. With a hold as A and its release as B, that is
   the same fault. It is what mqttfix-1 showed.
+
+**A fix that is left to try.** For a persistent session, B could be kept from being stored out of the successor's sight. Only a witness would sequence the session's runs, report them in its answer to a claim, and refuse the
+old lease's runs from then on. That puts leases into the sequencing protocol, where a run now takes any route, and was not tried. A clean session has no witnesses, so for it the argument above is complete.

@@ -8,6 +8,7 @@
 
 **Fix.** A receipt shows that the first copy was unnamed, so such a resend is treated alike.
 
-**Open.** By the code, a QoS 1 message that was stored under the name, or broke its numbering, has no receipt. If it is resent after that, it counts as new, as in 0.2.0.
+**Open.** A QoS 1 message that was stored under the name, or broke its numbering, has no receipt. If it is resent after that, it counts as new, as in 0.2.0. Receipts for named messages should end that; we did not try them.
 
 **Test.** `RetainedResendTest.resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message` fails without the fix.
+`QosOrderTest.resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor` is expected to fail.

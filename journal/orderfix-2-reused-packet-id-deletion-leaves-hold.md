@@ -14,11 +14,11 @@ the client has sent 64 later messages and has kept sending new ones for a minute
 **Open.** Another client's value V still stays after a resend that has no first copy, in three cases. In each, the session's state and the packet equal those of a history in which the first copy is
 stored and V follows it. There the resend must leave V, which 0.2.0 lost (retained-4). So one of the two histories goes wrong, and we keep V.
 
-| Case | Why more state does not end it |
+| Case | Can more state end it? |
 |---|---|
-| The same content under the same identifier as a message that has a receipt | No packet shows whether the client had that message's PUBACK, so the two histories are identical at every server. |
-| A clean session | It has no state by definition. MQTT 5, section 3.2.2.1.1, forbids this resend, which Paho Python makes. Only a search of the whole log, with its trimmed part, could tell. |
-| An identifier in the range of a burst | A checksum for each of 65,535 identifiers would end it, at 128 KiB in each write of each such session. We did not build that. |
+| The same content under the same identifier as a message that has a receipt | No. No packet shows whether the client had that message's PUBACK, so the two histories are identical at every server. |
+| A clean session. MQTT 5, section 3.2.2.1.1, forbids this resend, which Paho Python makes. | Yes, for a client with an identifier: receipts under that identifier. Each retained run would wait for a record, and a clean session would need a quorum to be exact in a split. Not tried. |
+| An identifier in the range of a burst | Yes: a checksum for each of 65,535 identifiers, written as differences. Every server would keep up to 128 KiB for each such session. Not tried. |
 
 **Test.** `QosOrderTest.resentDeletionUnderAReusedPacketIdDeletesAnotherClientsValue` fails without the fix, and `RetainedResendTest.receiptsExpireOnlyWhileTheClientKeepsSending` has the expiry.
 `QosOrderTest.resentDeletionOfACleanSessionDeletesAnotherClientsValue` is expected to fail.

@@ -22,9 +22,11 @@ import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -250,6 +252,51 @@ class QosOrderTest {
         .isEmpty();
   }
 
+  @Test
+  @ExpectedFailure(bug = "leasefix-6", message = "values after the resend")
+  void resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor() throws IOException {
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    publishNumberedHold(false);
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    publishNumberedHold(true);
+
+    assertThat(listValues(other)).as("values after the resend").contains("other");
+  }
+
+  /** Uses one connection of a persistent MQTT 5 session, and a number that skips ahead. */
+  private void publishNumberedHold(boolean duplicate) throws IOException {
+    MqttProperties session = new MqttProperties();
+    session.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    MqttProperties headers = new MqttProperties();
+    headers.add(new MqttProperties.UserProperty("producer", "desk"));
+    headers.add(new MqttProperties.UserProperty("sequence", "200"));
+    EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
+    Address address = Address.parse(cluster.describeServer("site1-1").mqtt());
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      InputStream input = socket.getInputStream();
+      send(
+          socket,
+          encoder,
+          MqttMessageBuilders.connect()
+              .protocolVersion(MqttVersion.MQTT_5)
+              .clientId("desk")
+              .properties(session)
+              .build());
+      assertThat(input.read()).isEqualTo(CONNACK);
+      input.skipNBytes(input.read());
+      send(
+          socket,
+          encoder,
+          new MqttPublishMessage(
+              new MqttFixedHeader(
+                  MqttMessageType.PUBLISH, duplicate, MqttQoS.AT_LEAST_ONCE, true, 0),
+              new MqttPublishVariableHeader("track", 1, headers),
+              Unpooled.copiedBuffer("hold", UTF_8)));
+      assertThat(input.read()).isEqualTo(PUBACK);
+    }
+  }
+
   private static List<String> listValues(MeridelClient client) {
     return client.getRetainedState("track").messages().stream()
         .map(message -> new String(message.getPayload(), UTF_8))
@@ -310,7 +357,12 @@ class QosOrderTest {
   }
 
   private static void send(Socket socket, MqttMessage packet) throws IOException {
-    EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
+    send(socket, new EmbeddedChannel(MqttEncoder.INSTANCE), packet);
+  }
+
+  /** An encoder keeps the protocol version of its CONNECT. */
+  private static void send(Socket socket, EmbeddedChannel encoder, MqttMessage packet)
+      throws IOException {
     encoder.writeOutbound(packet);
     ByteBuf bytes = encoder.readOutbound();
     socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
