@@ -25,7 +25,7 @@ A round trip and a second sync for each group of acknowledgements, and a round t
 `DurableFailureScenarioTest.movedAppRepeatsNothingThatItHasAcknowledged` and `acknowledgementOutlivesTheDiskThatTookIt`.
 `appThatCrossesACutRepeatsNothingThatItHasAcknowledged` is expected to fail.
 
-## Why the remainder has no fix
+## Why no fix is complete
 
 Take a cut between sides A and B, and two runs. In the first, an app creates a subscription at A after the cut, acknowledges message m, restarts without its cursor and
 attaches at B. In the second, the app has only ever been at B, and creates the subscription there. B receives the same bytes in both. An isolated side must keep working, so B
@@ -33,5 +33,6 @@ must send m in the second run, and therefore repeats it in the first.
 
 The same holds for a subscription that is older than the cut, with a copy on each side. Each copy must go on alone when the other's server has failed, and cannot tell that from a cut.
 
-Refusing an attachment while no copy's server is reachable would remove only the remaining case. It was not built: an app could then not move to another site while its own is down.
+That second argument assumes the present two copies. An owner with [witness quorums](session-quorums.md), as MQTT sessions have, would end the repeats of every subscription that both
+sides know: one side would refuse the app until the heal. So only the first case has no fix. The quorums were not built or tried. With them an app could not move to another site while its own is down.
 A client that keeps running names its own cursor, and repeats nothing.

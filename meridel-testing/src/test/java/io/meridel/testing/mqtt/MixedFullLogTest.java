@@ -59,8 +59,12 @@ class MixedFullLogTest {
       cluster.killServers("site1");
       cluster.startServers("site1");
       cluster.waitForView("site1", TIMEOUT);
-      // A restart can leave the pinned bytes a few KB below the limit.
+      // Sends resume 4 segments below the limit, and a restart can leave the log anywhere between.
+      long countBeforeRestart = storedCount;
       publishUntilRefused(harness.connectClient(harness.createClientOptions("site1")));
+      assertThat(storedCount - countBeforeRestart)
+          .as("messages of 128 KiB")
+          .isLessThanOrEqualTo(32);
       waitForStatus(
           "site1",
           status ->

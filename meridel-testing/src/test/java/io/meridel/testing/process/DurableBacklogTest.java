@@ -94,8 +94,8 @@ class DurableBacklogTest {
       Polling.sleep(Duration.ofSeconds(1));
     }
 
+    assertThat(listCopyFields("limitExceeded")).containsOnly("true");
     RetentionTest.waitUntilStable(cluster, load.getStoredCount());
-    assertThat(listCopyFields("limitExceeded")).contains("true");
     new BulkLoad(harness, List.of(FIRST_HOLDER), 2048).publishBytes(1);
   }
 

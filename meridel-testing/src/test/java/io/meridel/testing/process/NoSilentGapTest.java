@@ -133,8 +133,7 @@ class NoSilentGapTest {
     }
     publish(publisher, "track/1", "4");
     waitUntil(
-        "site1-2 knows the cursor",
-        () -> listCursors("site1-2").contains(listCursors("site1-1").getFirst()));
+        "site1-2 knows the cursor", () -> listCopies("site1-2").equals(listCopies("site1-1")));
     expectRefusal(publisher, createDurable("billing", "crew/#"), ErrorCode.CONFLICT);
     expectRefusal(connect("site1-1"), createDurable("billing", "#"), ErrorCode.CONFLICT);
 
@@ -292,10 +291,6 @@ class NoSilentGapTest {
     return Operator.parseLines(operator.run(server, "subscriptions list --json"))
         .getFirst()
         .path("subscriptions");
-  }
-
-  private List<String> listCursors(String server) {
-    return listCopies(server).findValuesAsText("cursor");
   }
 
   private AuthorityState readExampleState() {

@@ -4,9 +4,11 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Freeing log space on a slow disk. */
@@ -68,6 +70,28 @@ class ReclaimScenarioTest {
     scenario.finish();
 
     assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, site1-3", "3, site1-2", "5, site1-2"})
+  @ExpectedFailure(bug = "K7", message = "P6: ")
+  void slowReadDelaysNoMessageToOtherServers(int serverCount, String senderName) {
+    Scenario scenario = createUncachedScenario(1, serverCount);
+    SimulatedServer server = scenario.getServer("site1-3");
+    scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(5 * SECOND));
+    scenario.startTraffic(scenario.getServer("site1-1"), 400, 1, 4000);
+    scenario.runFor(SECOND / 5);
+    List<SimulatedClient> clients =
+        scenario.startTraffic(List.of(scenario.getServer(senderName)), 50);
+
+    Scenario.Interval interval = scenario.runFor(4 * SECOND);
+    scenario.finish();
+
+    scenario.checkLatency(
+        clients,
+        scenario.getSubscribers(scenario.simulation.getServersExcept(List.of(server))),
+        interval,
+        1000);
   }
 
   @Test

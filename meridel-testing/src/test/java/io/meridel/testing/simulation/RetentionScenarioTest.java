@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.core.retention.HistoryReaders;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
@@ -67,6 +68,18 @@ class RetentionScenarioTest {
     scenario.finish();
     assertThat(subscribers).allMatch(subscriber -> subscriber.getTrimCount() == 0);
     assertThat(scenario.getServer("site1-1").getStatus().log().historyStartsAfter()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  @ExpectedFailure(bug = "K7", message = "refused sends")
+  void subscriberThatHasJustStalledBlocksNoSend(int serverCount) {
+    Scenario scenario = createScenario(1, serverCount);
+    scenario
+        .getServer("site1-1")
+        .getNode()
+        .openSubscription(new Subscription.Start.Latest(), false);
+    publishBudgets(scenario, scenario.simulation.getServers(), 3, 6 * SECOND);
   }
 
   @Test
@@ -502,7 +515,9 @@ class RetentionScenarioTest {
         10 * SECOND,
         () -> clients.stream().noneMatch(SimulatedClient::hasPendingMessages));
     scenario.runFor(2 * SECOND);
-    clients.forEach(client -> assertThat(client.getMessages()).noneMatch(SentMessage::isRefused));
+    clients.forEach(
+        client ->
+            assertThat(client.getMessages()).as("refused sends").noneMatch(SentMessage::isRefused));
     return clients;
   }
 }
