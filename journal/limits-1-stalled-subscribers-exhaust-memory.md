@@ -8,7 +8,7 @@ fix it still did, or stalled for 35 s, once partial frames and wills were at the
 **Cause.** A connection with nothing unsent could always write one frame of any size, and bytes were charged only at the flush. The JVM also
 limits direct memory to the heap size. The buffers' limits and the cache added up to 95% of that, which left nothing for the pools' fragments.
 
-**Fix.** Bytes are charged when they are written, and a frame over 16 KiB waits while the total is exhausted. The launcher lifts the JVM's limit.
+**Fix.** Bytes are charged when they are written, and a frame over 16 KiB waits while the total is [far exceeded](latefix-1-slow-readers-delay-subscriber.md). The launcher lifts the JVM's limit.
 
 **Cost.** Large frames of healthy clients compete with those of stalled ones, of which one buffer's worth is closed each second.
 

@@ -36,6 +36,10 @@ public final class Quota {
     return used.get() >= limit / 2;
   }
 
+  long getLimit() {
+    return limit;
+  }
+
   public long getUsed() {
     return used.get();
   }

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Charges what a native connection has written and its socket has not taken. While the total is
- * exhausted, the connection is writable only with nothing unsent, its large frames wait, and it is
- * closed if it stalls.
+ * exhausted, the connection is writable only with nothing unsent, and is closed if it stalls. From
+ * two to three times the total, all but small frames wait.
  */
 final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   private static final WriteBufferWaterMark EXHAUSTED_WATER_MARK = new WriteBufferWaterMark(1, 1);
@@ -22,6 +22,8 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
 
   /** Each connection may have one such frame beyond the total. */
   private static final int MAX_SMALL_FRAME_BYTES = 16 << 10;
+
+  private static final long LARGE_FRAME_BYTES = 1 << 20;
 
   private final ClientChannel client;
   private final Channel channel;
@@ -49,7 +51,11 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
 
   /** Returns whether a frame of about {@code byteCount} may be written now. */
   boolean hasSpaceFor(long byteCount) {
-    if (byteCount <= MAX_SMALL_FRAME_BYTES || !total.isExhausted()) {
+    // Smaller frames may use more, so that slow readers of large ones do not delay them.
+    long maxUsedBytes =
+        3 * total.getLimit()
+            - total.getLimit() * Math.min(byteCount, LARGE_FRAME_BYTES) / LARGE_FRAME_BYTES;
+    if (byteCount <= MAX_SMALL_FRAME_BYTES || total.getUsed() < maxUsedBytes) {
       return true;
     }
     if (!retryScheduled) {

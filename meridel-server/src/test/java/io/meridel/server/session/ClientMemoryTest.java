@@ -141,7 +141,7 @@ class ClientMemoryTest {
     client.receive(ServerFrame.Subscribed.class);
     deliverLargeBatches(1);
     client.receive(ServerFrame.BatchDelivery.class);
-    server.getServices().unsentBytes.charge(BUFFER_BYTES);
+    server.getServices().unsentBytes.charge(3L * BUFFER_BYTES);
 
     deliverLargeBatches(1);
     server.waitUntil(
@@ -149,6 +149,7 @@ class ClientMemoryTest {
     client.send(new ClientFrame.AwaitStable(2, Frontier.EMPTY));
     client.receive(ServerFrame.Done.class);
 
+    // Slow readers of the largest frames keep the rest.
     server.getServices().unsentBytes.release(BUFFER_BYTES);
     assertThat(client.receive(ServerFrame.BatchDelivery.class).firstSequence()).isEqualTo(2);
   }

@@ -1,0 +1,13 @@
+# latefix-1: Slow readers of large messages delayed a healthy subscriber
+
+**Found by** an independent tester of the latest fixes, a model.
+
+**How it showed.** 100 subscribers read 1 MB messages over links of 2 Mbit/s. Another subscriber's 20 KB messages were up to 28 s late, against 0.1 s before.
+
+**Cause.** The fix of limits-1 let every frame over 16 KiB wait while the total was exhausted, and slow readers kept it so.
+
+**Fix.** The largest frames wait from twice the total on, and smaller ones later, up to three times the total. A rule that favours proven fast connections was rejected without a trial, since a stalled one looks fast until its socket is full.
+
+**Cost.** Up to two more buffers of memory. Slow readers that hold two buffers still delay messages as large as theirs.
+
+**Test.** `ClientMemoryTest.largeDeliveryWaitsWhileUnsentBytesFillTheTotal`, which fails without the fix.
