@@ -8,6 +8,7 @@ import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Rule;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord.DurableCopy;
@@ -103,7 +104,7 @@ final class CopyCoverage {
   private void requestConfirmations(DurableCopy copy) {
     List<Long> holders =
         placement.listCompleteHolders(copy).stream().filter(this::mayLackRecordsOf).toList();
-    if (holders.isEmpty()) {
+    if (holders.isEmpty() || !context.isEnabled(Rule.QUERY_PINNING_CURSORS)) {
       confirmationsByName.remove(copy.name());
       return;
     }
