@@ -2,13 +2,13 @@ package io.meridel.core.admin;
 
 import static io.meridel.core.durable.DurablePins.formatPinName;
 
+import io.meridel.core.Rule;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Rule;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.ControlRecord.DurableCopy;
