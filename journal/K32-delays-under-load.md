@@ -29,6 +29,8 @@ attempt at [time-4](time-4-full-link-of-two-sites.md), which affects views of tw
 | `fault-runs rolling` | Passed, with a worst interval of 197 ms |
 | K43's merge with a quarter of the messages, publishers and rate | Live p99 of 1,098 ms. An earlier run of 0.1.0 had 840 ms. |
 
+`fault-runs loaded` and `overload` have not been run on this version.
+
 ## Tests
 
 `DelayBoundScenarioTest.slowSubscriberDelaysNoOtherSubscriberTenSecondsAfterTheHeal` is expected to fail. The simulator does not show K33: 8 flapping sites
