@@ -501,3 +501,7 @@ An independent reviewer, a model, read the changes to existing tests, oracles an
 | `SuccessiveWipes`, `RecoveryTest`, `RandomSessionTest`, `DisabledRuleTest`, `AbsentSessionTest`, `QosOrderTest`, `WillTest`, `TlsKeyTest`, `ResendScenarioTest`, `SegmentedLogTest`, `bin/test` | Stricter | Exemptions, avoiding set-ups and expected failures are gone. All 19,000 dropped digests must be freed. |
 | `PublishOutcomeTest`, `OperationsScenarioTest`, `CheckpointGrowthScenarioTest`, `RetainedResendTest`, `RetainedScenarioTest`, `RetainedStateTest`, `RetainedMessageTest`, `HeldMessageScenarioTest`, `DurableDeletionScenarioTest`, `MqttSubscribeTest`, `PublishingTest`, `DamageTest` | As strict | Fixes changed the outcome or made the old set-up impossible, and the expectations are exact. |
 | `ProducerStateTest`, `UserChangesTest`, `FakeNode`, `EmptyRetainedSource`, `SlowDisk`, `NamedProducerScenarioTest`, `DiskRemovalScenarioTest`, `DurableFailureScenarioTest`, `DurableRunbookScenarioTest`, `ClientSessionScenarioTest`, `FailoverScenarioTest`, `RetainedLimitsTest`, `LagEstimatorTest`, `LivenessChecker` | As strict | They follow interfaces, add cases or take more samples. Every earlier assertion remains. |
+
+`MaintenanceTest.durableSubscriptionSurvivesRestartsAndMovesBetweenServers` later timed out once. It compared two servers' whole lists, which agree
+only if an acknowledgement falls into the second after a restart, since a following copy publishes no cursor. It now requires that cursor in both
+entries at the second server. The cause is from reading the code, and nobody independent has checked this change.

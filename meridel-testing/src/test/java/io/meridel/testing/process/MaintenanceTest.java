@@ -40,7 +40,15 @@ class MaintenanceTest {
     assertThat(acknowledgeNext("site1-1")).isEqualTo("2");
     waitUntil(
         "site1-2 knows the cursor",
-        () -> listCopies(operator, "site1-2").equals(listCopies(operator, "site1-1")));
+        () -> {
+          // A copy that only follows another does not publish its cursor.
+          JsonNode acknowledged = listCopies(operator, "site1-1").get(0);
+          JsonNode known = listCopies(operator, "site1-2");
+          return acknowledged.equals(known.get(0))
+              && known
+                  .findValuesAsText("cursor")
+                  .equals(Collections.nCopies(2, acknowledged.path("cursor").asText()));
+        });
     assertThat(acknowledgeNext("site1-2")).isEqualTo("3");
     waitUntil(
         "the copy on site1-1 follows",
