@@ -11,3 +11,6 @@
 **Cost.** Up to two more buffers of memory. Slow readers that hold two buffers still delay messages as large as theirs.
 
 **Test.** `ClientMemoryTest.largeDeliveryWaitsWhileUnsentBytesFillTheTotal`, which fails without the fix.
+
+**Runs.** The tester's script passed three of three runs on 8 cores of their own: none of 400 messages took 1 s, and the maxima were 95, 140 and 76 ms.
+One earlier run shared its cores with the whole test suite, and had 7 late messages of up to 1.3 s.
