@@ -8,6 +8,7 @@ import io.meridel.wire.ControlRecord.SiteBarrier;
 import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.ServerState;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +54,10 @@ public final class SiteBarrierResponder {
     if (startedAnswers.contains(answer)) {
       return;
     }
-    if (links.getRoster().isRetiredSite(answer.site())) {
-      // The messages of a retired site can be at any other.
-      answerAfter(answer, _ -> true, () -> true);
-    } else if (isOwnSite(answer) && canAnswerFromSite(answer, barrier)) {
+    if (isOwnSite(answer) && canAnswerFromSite(answer, barrier)) {
       answerAfter(answer, answer.site()::equals, () -> canAnswerFromSite(answer, barrier));
-    } else if (canAnswerFromCluster(answer)) {
-      answerAfter(answer, _ -> true, () -> canAnswerFromCluster(answer));
+    } else if (canAnswerFromCluster(answer, barrier)) {
+      answerAfter(answer, _ -> true, () -> canAnswerFromCluster(answer, barrier));
     }
   }
 
@@ -92,7 +90,9 @@ public final class SiteBarrierResponder {
             Stream.of(context.getSelfId()), links.getLiveSitePeers().stream().map(Peer::getId))
         .filter(server -> !isPartial(server))
         .forEach(absentServers::remove);
-    return (absentServers.isEmpty() && !hasServerInUnlistedSite(barrier))
+    return (absentServers.isEmpty()
+            && listRetiredServers(answer, barrier).isEmpty()
+            && !hasServerInUnlistedSite(barrier))
         || answer.site().equals(siteBarriers.getWriterSite(answer));
   }
 
@@ -106,19 +106,30 @@ public final class SiteBarrierResponder {
   }
 
   /** A second server has what an absent one has delivered, and that server can be in any site. */
-  private boolean canAnswerFromCluster(SiteBarrierAnswer answer) {
+  private boolean canAnswerFromCluster(SiteBarrierAnswer answer, SiteBarrier barrier) {
     List<Long> members = links.getRoster().getSiteMembers(answer.site());
+    List<Long> retiredServers = listRetiredServers(answer, barrier);
+    // An undrained retired server counts as the one absent holder.
+    int maxAbsentCount =
+        Collections.disjoint(retiredServers, links.getRoster().listUndrained()) ? 1 : 0;
+    if (links.getRoster().isRetiredSite(answer.site())) {
+      return retiredServers.isEmpty() || componentBarrier.countAbsentServers() <= maxAbsentCount;
+    }
     if (!isOwnSite(answer)) {
       // A site whose only server is absent has no leader.
       return members.size() == 1
           && !componentBarrier.isInView(members.getFirst())
-          && componentBarrier.countAbsentServers() == 1;
+          && componentBarrier.countAbsentServers() == maxAbsentCount;
     }
     long partialCount =
         members.stream()
             .filter(server -> componentBarrier.isInView(server) && isPartial(server))
             .count();
-    return componentBarrier.countAbsentServers() + partialCount <= 1;
+    return componentBarrier.countAbsentServers() + partialCount <= maxAbsentCount;
+  }
+
+  private List<Long> listRetiredServers(SiteBarrierAnswer answer, SiteBarrier barrier) {
+    return links.getRoster().selectRetired(barrier.servers(), answer.site());
   }
 
   /** After a wipe a server cannot answer for its previous disk, so it counts as absent. */

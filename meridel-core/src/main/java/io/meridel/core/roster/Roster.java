@@ -116,6 +116,14 @@ public final class Roster {
         .toList();
   }
 
+  /** Returns those of {@code servers} that were retired from {@code site}. */
+  public List<Long> selectRetired(List<Long> servers, String site) {
+    return servers.stream()
+        .filter(this::isRetired)
+        .filter(server -> find(server) instanceof ServerInfo info && info.site().equals(site))
+        .toList();
+  }
+
   /** Returns whether {@code site} has had servers, all of which are retired. */
   public boolean isRetiredSite(String site) {
     return getSiteMembers(site).isEmpty()

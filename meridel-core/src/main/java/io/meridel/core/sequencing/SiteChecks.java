@@ -108,6 +108,7 @@ final class SiteChecks {
       }
       List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
       return servers.stream().allMatch(round::hasWholeAnswer)
+              && links.getRoster().selectRetired(previousServers, site).isEmpty()
           ? round.findSiteFrontier(site, _ -> true)
           : null;
     }
@@ -121,6 +122,9 @@ final class SiteChecks {
     private boolean hasAllAnswers() {
       Set<Long> silentServers = new HashSet<>(links.getRoster().getMembers());
       silentServers.addAll(unknownServers);
+      links.getRoster().listUndrained().stream()
+          .filter(previousServers::contains)
+          .forEach(silentServers::add);
       silentServers.removeIf(round::hasWholeAnswer);
       return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
           && (round.isComplete(_ -> true)

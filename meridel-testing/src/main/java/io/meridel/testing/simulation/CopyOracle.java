@@ -8,16 +8,21 @@ import io.meridel.wire.ControlRecord.SiteBarrierAnswer;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Checks that every copy of a message depends on what its first server had delivered when the app
  * published it. If that server did not answer and the app continued at another site, a site barrier
  * whose answers follow those deliveries may replace the dependency. An app that continues in the
- * same site is exempt, since it does not wait for that site's absent servers.
+ * same site is exempt, since it does not wait for that site's absent servers. So is a cause whose
+ * only second copies are at servers that the answering side's roster lacks; see causal-2.
  *
  * <p>It must exist before the first batch is sealed.
  */
@@ -34,8 +39,15 @@ final class CopyOracle {
 
   private final List<BarrierCheck> barrierChecks = new ArrayList<>();
 
+  private final Set<String> initialServers;
+
+  /** The positions of the records that add each other server. */
+  private final Map<String, List<Frontier>> additionsByServer = new HashMap<>();
+
   private CopyOracle(Simulation simulation) {
     this.simulation = simulation;
+    this.initialServers =
+        simulation.getServers().stream().map(SimulatedServer::getName).collect(Collectors.toSet());
   }
 
   static void install(Simulation simulation) {
@@ -52,6 +64,10 @@ final class CopyOracle {
       } else if (record instanceof SiteBarrierAnswer answer) {
         Objects.requireNonNull(answerPasts.get(answer)).add(past);
         barrierChecks.forEach(this::checkBarriers);
+      } else if (record instanceof ControlRecord.AddServer addition) {
+        additionsByServer
+            .computeIfAbsent(addition.server().name(), _ -> new ArrayList<>())
+            .add(Frontier.of(batch.header().stream(), batch.header().firstSequence()));
       }
     }
     for (ProducerRun run : batch.header().runs()) {
@@ -81,7 +97,7 @@ final class CopyOracle {
       return;
     }
     simulation.getCounters().increment("copies from another site checked");
-    Frontier missing = message.previousSitePast.subtract(past);
+    Frontier missing = selectMissing(message, message.previousSitePast, past);
     if (!missing.isEmpty()) {
       String site = "site" + (message.sendSiteIndex + 1);
       barrierChecks.add(
@@ -95,11 +111,43 @@ final class CopyOracle {
     }
   }
 
+  /**
+   * Returns the {@code causes} that {@code past} lacks, less the suffixes of which only servers
+   * outside the roster at {@code past} had a second copy.
+   */
+  private Frontier selectMissing(SentMessage message, Frontier causes, Frontier past) {
+    Frontier listedCopies = joinSecondCopies(message, server -> isListed(server, past));
+    Frontier unlistedCopies = joinSecondCopies(message, server -> !isListed(server, past));
+    return causes
+        .map(
+            (stream, sequence) ->
+                unlistedCopies.get(stream) >= sequence
+                    ? Math.min(sequence, listedCopies.get(stream))
+                    : sequence)
+        .subtract(past);
+  }
+
+  private static Frontier joinSecondCopies(SentMessage message, Predicate<String> servers) {
+    return message.secondCopiesAtSend.entrySet().stream()
+        .filter(entry -> servers.test(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .reduce(Frontier.EMPTY, Frontier::join);
+  }
+
+  private boolean isListed(String server, Frontier past) {
+    return initialServers.contains(server)
+        || additionsByServer.getOrDefault(server, List.of()).stream().anyMatch(past::covers);
+  }
+
   /** Any answer releases its barrier, so each answer must follow the causes. */
   private void checkBarriers(BarrierCheck check) {
     if (check.barriers.stream()
         .map(barrier -> Objects.requireNonNull(answerPasts.get(barrier)))
-        .noneMatch(pasts -> pasts.stream().allMatch(past -> past.covers(check.missing)))) {
+        .noneMatch(
+            pasts ->
+                pasts.stream()
+                    .allMatch(
+                        past -> selectMissing(check.message, check.missing, past).isEmpty()))) {
       Environment.FAIL.accept(
           new Violation(
               Promise.P3,

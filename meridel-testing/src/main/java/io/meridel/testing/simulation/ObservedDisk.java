@@ -4,6 +4,7 @@ import io.meridel.core.log.Disk;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.server.disk.CommitTimer;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
@@ -31,6 +32,7 @@ final class ObservedDisk implements Disk {
   private CommitTimer commitTimer = new CommitTimer();
   private long eventMicros;
   private final Map<ProducerId, BitSet> syncedSequences = new HashMap<>();
+  private final Map<Long, Long> syncedSequencesByStream = new HashMap<>();
   private long syncedMessageCount;
   private boolean onDiskThread;
 
@@ -67,6 +69,12 @@ final class ObservedDisk implements Disk {
   boolean hasSynced(ProducerId producer, long sequence) {
     BitSet sequences = syncedSequences.get(producer);
     return sequences != null && sequences.get(Math.toIntExact(sequence));
+  }
+
+  /** Lowers each entry of {@code frontier} to the stream's highest synced sequence number. */
+  Frontier selectSynced(Frontier frontier) {
+    return frontier.map(
+        (stream, sequence) -> Math.min(sequence, syncedSequencesByStream.getOrDefault(stream, 0L)));
   }
 
   /** Returns the number of distinct application messages that are synced. */
@@ -159,6 +167,7 @@ final class ObservedDisk implements Disk {
   }
 
   private void markSynced(BatchHeader header) {
+    syncedSequencesByStream.merge(header.stream(), header.computeLastSequence(), Math::max);
     if (!header.controlRecords().isEmpty()) {
       return;
     }

@@ -9,6 +9,7 @@ import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public final class SentMessage {
    * transmission.
    */
   Frontier previousSitePast = Frontier.EMPTY;
+
+  /**
+   * What each other server had synced of {@link #deliveredAtSend}, by name. It is empty unless the
+   * roster can change.
+   */
+  Map<String, Frontier> secondCopiesAtSend = Map.of();
 
   int checkedCopyCount;
 

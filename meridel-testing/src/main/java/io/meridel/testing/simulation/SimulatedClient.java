@@ -20,9 +20,11 @@ import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A publishing app on the client library's own resend, refusal and context logic. */
@@ -306,7 +308,10 @@ public final class SimulatedClient {
       message.sendProcess = server.getProcess();
       message.deliveredAtSend = server.getNode().getDelivered();
       message.sendSiteIndex = server.getSiteIndex();
-      message.previousSitePast = hasAddedPeer() ? Frontier.EMPTY : message.deliveredAtSend;
+      message.previousSitePast = message.deliveredAtSend;
+      if (simulation.getSettings().changesRoster) {
+        message.secondCopiesAtSend = collectSecondCopies(message.deliveredAtSend);
+      }
     }
     simulation.getSettings().messageDecorator.accept(message);
     newCauseTokens.clear();
@@ -318,13 +323,12 @@ public final class SimulatedClient {
     return message;
   }
 
-  /** Such a server can hold a second copy while the next server's roster lacks it; see causal-2. */
-  private boolean hasAddedPeer() {
-    int initialCount =
-        simulation.getSettings().siteSizes.stream().mapToInt(Integer::intValue).sum();
-    return simulation.getServers().stream()
-        .skip(initialCount)
-        .anyMatch(added -> !added.equals(server));
+  private Map<String, Frontier> collectSecondCopies(Frontier delivered) {
+    return simulation.getServersExcept(List.of(server)).stream()
+        .collect(
+            Collectors.toMap(
+                SimulatedServer::getName,
+                other -> other.getObservedDisk().selectSynced(delivered)));
   }
 
   private void enqueue(List<SentMessage> run, @Nullable Frontier firstToken) {

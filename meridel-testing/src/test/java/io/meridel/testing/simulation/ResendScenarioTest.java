@@ -282,6 +282,46 @@ class ResendScenarioTest {
     sites.waitForDelivery(release, target, 10 * SECOND);
   }
 
+  /** The hold's second copy is in the second site, which stays unreachable. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+  void retirementOfTheFailedServerDoesNotReleaseItsClient(
+      int firstSiteSize, boolean retiresBeforeFailover) {
+    Settings settings = new Settings(List.of(firstSiteSize, 1, 2));
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer first = sites.getServer("site1-1");
+    List<SimulatedServer> target = sites.simulation.getSite(3);
+    Runnable heal = sites.isolate(List.of(first, sites.getServer("site2-1")));
+    sites.runFor(5 * SECOND);
+    SentMessage hold = sites.publishAndWait(sites.simulation.addClient(first));
+    SimulatedClient client = sites.simulation.addClient(first);
+    SentMessage release = client.publish();
+    first.destroy();
+    Runnable retire =
+        () ->
+            SimulatedCommand.retireServers(
+                    sites.simulation, target.getFirst(), List.of(first), true)
+                .await();
+    Runnable failOver =
+        () -> {
+          client.moveTo(target.getFirst());
+          sites.runFor(5 * SECOND);
+        };
+    (retiresBeforeFailover ? List.of(retire, failOver) : List.of(failOver, retire))
+        .forEach(Runnable::run);
+    sites.runFor(5 * SECOND);
+
+    assertThat(sites.hasReceived(sites.getSubscriber(target.getFirst()), release))
+        .as("the release is delivered before the heal")
+        .isFalse();
+    heal.run();
+    sites.waitForDelivery(release, target, 10 * SECOND);
+    assertThat(sites.getSubscriber(target.getFirst()).getDeliveries())
+        .map(SimulatedSubscriber.Delivery::message)
+        .containsSubsequence(hold, release);
+  }
+
   @Test
   void failoverFromAServerThatWasAddedInTheSplitWaits() {
     Settings settings = Settings.createUniform(2, 2);
