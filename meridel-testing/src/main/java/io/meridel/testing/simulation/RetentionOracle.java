@@ -45,7 +45,7 @@ final class RetentionOracle {
       }
       long usedBytes = server.getUsedBytes();
       // A power loss can bring back deleted files, which the next start deletes again.
-      if (server.hasPower() && usedBytes > simulation.getSettings().budgetBytes) {
+      if (server.hasPower() && usedBytes > server.getBudgetBytes()) {
         FAIL.accept(
             new Violation(
                 Promise.P9,

@@ -96,14 +96,13 @@ final class SimulatedDurable {
             .identity());
   }
 
-  /** Returns false if {@code server} is unavailable, which needs a catch-up or lost data. */
+  /** Returns false if {@code server} is unavailable, which it may be only while it catches up. */
   private boolean tryRequest(SimulatedServer server, Runnable request) {
     try {
       request.run();
       return true;
     } catch (AdminException refusal) {
-      if (refusal.getCode() != ErrorCode.UNAVAILABLE
-          || (server.getStatus().ready() && !server.hasLostData())) {
+      if (refusal.getCode() != ErrorCode.UNAVAILABLE || server.getStatus().ready()) {
         throw refusal;
       }
       simulation.getCounters().increment("durable requests refused");

@@ -43,6 +43,7 @@ public final class SimulatedServer {
   private boolean hasPower = true;
   private boolean destroyed;
   private boolean dataLost;
+  private long raisedBudgetBytes;
   private boolean baselineAdopted;
   private int diskReplacementCount;
   private int diskFillCount;
@@ -301,6 +302,16 @@ public final class SimulatedServer {
   /** Notes that the caller has damaged files through {@link #getObservedDisk}. */
   void markDataLost() {
     dataLost = true;
+  }
+
+  /** Gives this server a larger budget than the settings do, as {@code log set-budget} does. */
+  void raiseBudget(long budgetBytes) {
+    raisedBudgetBytes = budgetBytes;
+    getNode().getAdministration().budget.changeBudget(budgetBytes, () -> {});
+  }
+
+  long getBudgetBytes() {
+    return Math.max(raisedBudgetBytes, cluster.settings().budgetBytes);
   }
 
   /** Returns whether a fault has ever destroyed synced data of this server. */

@@ -11,6 +11,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,13 +37,16 @@ class CheckpointGrowthScenarioTest {
 
     assertThat(refusalCodes).containsOnly(ErrorCode.LIMIT_EXCEEDED);
     assertThat(attachedNames).hasSize(400 - refusalCodes.size());
+    assertThat(attachedNames)
+        .as("the subscriptions that fit in burstOfSubscriptionsStaysWithinBudget")
+        .containsAll(IntStream.range(0, 40).mapToObj(index -> "app" + index).toList());
   }
 
   @Test
-  @ExpectedFailure(bug = "K19", message = "more than its budget")
+  @ExpectedFailure(bug = "K19", message = "site1-[13] has \\d+ bytes, more than its budget")
   void stateFromAServerWithMoreSpaceStaysWithinBudget() {
     SimulatedServer large = scenario.getServer("site1-2");
-    large.getNode().getAdministration().budget.changeBudget(16 << 20, () -> {});
+    large.raiseBudget(16 << 20);
     runBurst(65, 400, large);
   }
 

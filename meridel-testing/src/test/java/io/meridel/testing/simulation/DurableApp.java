@@ -28,6 +28,9 @@ final class DurableApp {
   BiConsumer<MessageId, byte[]> payloadCheck = (_, _) -> {};
   boolean trimmed;
 
+  /** If false, an attachment that is refused fails the test. */
+  boolean allowsRefusal = true;
+
   /** What refused or ended the last attachment. */
   @Nullable AdminException error;
 
@@ -111,6 +114,9 @@ final class DurableApp {
       error = refusal;
     }
     simulation.waitUntil(name + " is attached", SECOND, () -> start.get() != null || error != null);
+    if (!allowsRefusal) {
+      assertThat(error).as("the refusal of %s", name).isNull();
+    }
     return start.get();
   }
 

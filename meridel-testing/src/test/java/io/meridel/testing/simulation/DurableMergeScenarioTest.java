@@ -9,6 +9,7 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,10 +19,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DurableMergeScenarioTest {
   private static final String NAME = "board";
 
-  private final Scenario scenario = new Scenario(Settings.createUniform(2, 5).limitBudget(4 << 20));
-  private final Simulation simulation = scenario.simulation;
-  private final SimulatedServer first = scenario.getServer("site1-1");
-  private final SimulatedServer second = scenario.getServer("site2-1");
+  private Scenario scenario;
+  private Simulation simulation;
+  private SimulatedServer first;
+  private SimulatedServer second;
+
+  @BeforeEach
+  void startDefaultCluster() {
+    startCluster(Settings.createUniform(2, 2));
+  }
 
   @ParameterizedTest
   @CsvSource({"true, site1-1", "true, site2-1", "true, site2-2", "false, site2-1"})
@@ -63,6 +69,8 @@ class DurableMergeScenarioTest {
   @Test
   @ExpectedFailure(bug = "backlogfix-1", message = "the messages after either start")
   void concurrentStartsSkipNoMessageAfterBothLogsTurnedOver() {
+    // A site of five turns its logs over in a split, since each server has custody of only a part.
+    startCluster(Settings.createUniform(2, 5).limitBudget(4 << 20));
     List<SentMessage> beforeStarts =
         createOnBothSides(
             () -> {
@@ -136,6 +144,13 @@ class DurableMergeScenarioTest {
 
     track.readAndAcknowledge(Integer.MAX_VALUE);
     assertThat(track.received).isEqualTo(DurableApp.listIds(List.of(release)));
+  }
+
+  private void startCluster(Settings settings) {
+    scenario = new Scenario(settings);
+    simulation = scenario.simulation;
+    first = scenario.getServer("site1-1");
+    second = scenario.getServer("site2-1");
   }
 
   private SentMessage publishMatch(SimulatedServer server) {

@@ -190,9 +190,11 @@ class SpillScenarioTest {
     SimulatedServer second = simulation.getServer("site1-2");
     deleteSpillFiles(server, restarts);
 
+    app.allowsRefusal = true;
     app.readAndAcknowledge(1);
     assertThat(app.error).hasMessageContaining("subscribe at one of [site1-2]");
 
+    app.allowsRefusal = false;
     deleteSpillFiles(second, restarts);
     simulation.runFor(2 * SECOND);
     app.moveTo(second).readAndAcknowledge(1);
@@ -348,7 +350,9 @@ class SpillScenarioTest {
   }
 
   private DurableApp createApp(String name, String... filters) {
-    DurableApp app = new DurableApp(simulation, server, name, filters);
+    DurableApp app = DurableApp.createDetached(simulation, server, name, filters);
+    app.allowsRefusal = false;
+    app.attach();
     app.payloadCheck =
         (id, payload) ->
             assertThat(payload).isEqualTo(releases.get((int) id.sequence() - 1).payload);
