@@ -172,7 +172,8 @@ public final class Drain {
                         .pollRetirement(query.queryId(), leavingServers, query.addedServers())
                         .stream(),
                     sessions.listRetirementDeficits().stream())
-                .toList())
+                .toList(),
+            progress.sessionDeficit())
         : progress;
   }
 
@@ -191,7 +192,13 @@ public final class Drain {
         progress.transferredBytes(),
         progress.remainingBytes(),
         progress.blockReason(),
-        List.of());
+        List.of(),
+        describeSessionDeficit(query.leavingServers()));
+  }
+
+  private String describeSessionDeficit(List<Long> servers) {
+    String remedy = leavingServers.isEmpty() ? "" : "; its client needs drain --cancel there";
+    return sessions.describeSoleSession(servers).map(deficit -> deficit + remedy).orElse("");
   }
 
   static String describe(String server, AdminFrame.DrainProgress progress) {

@@ -129,8 +129,20 @@ public final class RosterChange extends Operation {
       }
     }
     requireTwoCustodians(retiring);
+    List<String> sessionDeficits = listSessionDeficits();
     if (request.dryRun()) {
-      finish("dry run, nothing changed: " + describeResult("would add", "would retire", silent));
+      finish(
+          "dry run, nothing changed: "
+              + describeResult("would add", "would retire", silent)
+              + (sessionDeficits.isEmpty()
+                  ? ""
+                  : "; would first wait, since " + String.join("; ", sessionDeficits)));
+      return;
+    }
+    if (!sessionDeficits.isEmpty()) {
+      // A draining server refuses the client that must catch up.
+      draining = false;
+      report(String.join("; ", sessionDeficits));
       return;
     }
     if (!underReplicated.isEmpty() && !answersByServer.isEmpty()) {
@@ -147,10 +159,7 @@ public final class RosterChange extends Operation {
             unfinished.add(Drain.describe(roster.getName(server), answer.progress()));
           } else if (!request.force() && !answer.progress().coverageDeficits().isEmpty()) {
             unfinished.add(
-                "the disk of "
-                    + roster.getName(server)
-                    + " is still needed, which --force ignores: "
-                    + String.join("; ", answer.progress().coverageDeficits()));
+                describeDeficit(server, String.join("; ", answer.progress().coverageDeficits())));
           }
         });
     if (!unfinished.isEmpty()) {
@@ -177,6 +186,21 @@ public final class RosterChange extends Operation {
     } else {
       commit(records, describeResult("added", "retired", silent));
     }
+  }
+
+  private List<String> listSessionDeficits() {
+    return answersByServer.entrySet().stream()
+        .filter(
+            entry -> !request.force() && !entry.getValue().progress().sessionDeficit().isEmpty())
+        .map(entry -> describeDeficit(entry.getKey(), entry.getValue().progress().sessionDeficit()))
+        .toList();
+  }
+
+  private String describeDeficit(long server, String deficit) {
+    return "the disk of "
+        + roster.getName(server)
+        + " is still needed, which --force ignores: "
+        + deficit;
   }
 
   private List<String> listUnderReplicated() {

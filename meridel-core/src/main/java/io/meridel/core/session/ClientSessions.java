@@ -249,7 +249,8 @@ public final class ClientSessions implements SessionStore {
       case SessionFrame.HistoryQuery query -> reply.accept(holderQueries.createAnswer(query));
       case SessionFrame.HistoryAnswer answer -> holderQueries.onAnswer(answer);
       case SessionFrame.MissingSessionsQuery query -> coverage.onQuery(query, reply);
-      case SessionFrame.MissingSessionsAnswer answer -> coverage.onAnswer(answer);
+      case SessionFrame.MissingSessionsAnswer answer ->
+          coverage.onAnswer(answer).forEach(leases::reportOutdatedCursor);
     }
   }
 

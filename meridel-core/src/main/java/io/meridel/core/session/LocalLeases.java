@@ -132,6 +132,12 @@ final class LocalLeases {
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.fenceIfBelow(epoch));
   }
 
+  void reportOutdatedCursor(SessionKey key) {
+    leasesByKey.getOrDefault(key, List.of()).stream()
+        .filter(lease -> lease.attached && !lease.ended)
+        .forEach(lease -> lease.listener.onCursorOutdated());
+  }
+
   /** Ends all connections of a draining server. */
   void evictAll() {
     leasesByKey.values().forEach(leases -> leases.forEach(Lease::evict));

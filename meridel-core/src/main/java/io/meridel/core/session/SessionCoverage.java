@@ -99,7 +99,8 @@ final class SessionCoverage {
     reply.accept(new MissingSessionsAnswer(context.getSelfId(), names));
   }
 
-  void onAnswer(MissingSessionsAnswer answer) {
+  /** Returns the sessions that the answering server lacks and this one has. */
+  Set<SessionKey> onAnswer(MissingSessionsAnswer answer) {
     Set<SessionKey> soleKeys = new LinkedHashSet<>();
     for (SessionName name : answer.sessions()) {
       SessionKey key = new SessionKey(name.user(), name.clientId());
@@ -109,6 +110,7 @@ final class SessionCoverage {
       }
     }
     answersByServer.put(answer.server(), new Answer(soleKeys, context.getNow()));
+    return soleKeys;
   }
 
   void tick() {

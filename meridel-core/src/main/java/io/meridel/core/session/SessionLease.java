@@ -99,6 +99,9 @@ public interface SessionLease {
       onRefused(RefusalReason.CATCHING_UP, others.describeRemedy());
     }
 
+    /** The history of another server begins after the stored cursor of this granted lease. */
+    default void onCursorOutdated() {}
+
     /** The user's sessions are at their quota. */
     void onQuotaExceeded();
 

@@ -245,6 +245,13 @@ final class MqttSession
   }
 
   @Override
+  public void onCursorOutdated() {
+    if (isConnected()) {
+      reader.skipControlRecords();
+    }
+  }
+
+  @Override
   @SuppressWarnings("ReferenceEquality") // Each change replaces the subscriptions.
   public SessionContent captureContent() {
     boolean unchanged = storedSubscriptions == reader.getSubscriptions();

@@ -313,6 +313,35 @@ final class SessionReader implements Subscriber.Sink {
     progressDue = true;
   }
 
+  /**
+   * Moves an idle session's cursor past the records that follow the last message. It does not pass
+   * them unasked, since each report of a cursor is such a record.
+   */
+  void skipControlRecords() {
+    if (!isIdle() || !(findPosition() instanceof Start.After position)) {
+      return;
+    }
+    var _ =
+        services
+            .getLoop()
+            .call(
+                node -> {
+                  Subscription probe = node.openSubscription(position, false);
+                  Frontier cursor = probe.poll() == null ? probe.getCursor() : position.cursor();
+                  probe.close();
+                  return new Start.After(cursor);
+                })
+            .thenAcceptAsync(
+                advanced -> {
+                  if (isIdle() && findPosition().equals(position) && !advanced.equals(position)) {
+                    suspend();
+                    start = advanced;
+                    resume();
+                  }
+                },
+                executor);
+  }
+
   /** Stops or continues sending. */
   void setPaused(boolean paused) {
     flow.setPaused(paused);
@@ -489,6 +518,16 @@ final class SessionReader implements Subscriber.Sink {
         flow.sendMessages();
       }
     }
+  }
+
+  private boolean isIdle() {
+    return !closed
+        && subscriber != null
+        && !rereading
+        && flow.peekUnsent() == null
+        && positionWaiters.isEmpty()
+        && !subscriptions.isAwaitingRetained()
+        && replays.isEmpty();
   }
 
   private void resumeIfOpen() {

@@ -35,6 +35,9 @@ final class SessionRecorder {
     /** The claim was refused, the lease was revoked, or a write was refused. */
     void onLeaseLost(MqttException cause);
 
+    /** See {@link SessionLease.Listener#onCursorOutdated}. */
+    void onCursorOutdated();
+
     SessionContent captureContent();
   }
 
@@ -332,6 +335,11 @@ final class SessionRecorder {
       forwardLoss(
           MqttException.fromFailure(
               new SessionException(ErrorCode.UNAVAILABLE, others.describeRemedy())));
+    }
+
+    @Override
+    public void onCursorOutdated() {
+      Tasks.post(executor, listener::onCursorOutdated);
     }
 
     @Override

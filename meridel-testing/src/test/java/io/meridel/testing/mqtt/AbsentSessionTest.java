@@ -1,10 +1,12 @@
 package io.meridel.testing.mqtt;
 
 import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
+import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.meridel.cli.Main;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.devcluster.ClusterSpec;
@@ -14,11 +16,14 @@ import io.meridel.testing.mqtt.StockClients.Program;
 import io.meridel.testing.process.ProcessCluster;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,12 +190,7 @@ class AbsentSessionTest {
       throws IOException, InterruptedException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
-    for (String server : List.of("site1-2", "site1-3")) {
-      ProcessCluster.waitUntil(server + " is audited", () -> isAudited(server));
-      replaceDisk(server);
-    }
-    ProcessCluster.waitUntil(
-        "the new disks are audited", () -> isAudited("site1-2") && isAudited("site1-3"));
+    replaceOtherDisks();
 
     for (int count = 0; count < 40; count++) {
       assertThat(isAudited("site1-1")).as("the last holder is audited").isFalse();
@@ -206,7 +206,55 @@ class AbsentSessionTest {
     try (SessionClient board = connect("site1-1", "board")) {
       board.enableAcknowledgements();
       board.receivePayloads("hold");
-      ProcessCluster.waitUntil("the last holder is audited", () -> isAudited("site1-1"));
+      waitUntil("the last holder is audited", () -> isAudited("site1-1"));
+    }
+  }
+
+  @Test
+  void retirementOfTheLastHolderLetsItsClientCatchUp() throws IOException, InterruptedException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    replaceOtherDisks();
+    String address = cluster.describeServer("site1-2").client();
+    StringWriter output = new StringWriter();
+    waitUntil(
+        "the dry run names the session",
+        () -> {
+          Main.createCommandLine()
+              .setOut(new PrintWriter(output))
+              .execute("roster", "retire", "--server", address, "--dry-run", "site1-1");
+          return output.toString().contains("MQTT session board");
+        });
+
+    CompletableFuture<Integer> exitCode =
+        CompletableFuture.supplyAsync(
+            () ->
+                Main.createCommandLine()
+                    .execute("roster", "retire", "--server", address, "site1-1"));
+    Thread.sleep(3_000);
+    assertThat(exitCode).isNotDone();
+    try (SessionClient board = connect("site1-1", "board")) {
+      assertThat(board.connectAck.isSessionPresent()).as("%s", board.connectAck).isTrue();
+      board.enableAcknowledgements();
+      board.receivePayloads("hold");
+      assertThat(exitCode).succeedsWithin(TIMEOUT).isEqualTo(0);
+    }
+  }
+
+  @Test
+  void idleConnectedSessionBlocksNoAuditAndContinuesAtANewDisk() throws IOException {
+    try (SessionClient _ = connect("site1-1", "board", "track/#")) {
+      turnLogOver();
+      // The baseline of the new disks then covers records that follow the last message.
+      connect("site1-1", "other").close();
+      cluster.killServers("site1-2");
+      cluster.startServers("site1-2");
+      cluster.waitForView("site1", TIMEOUT);
+      replaceOtherDisks();
+      waitUntil("the last old disk is audited", () -> isAudited("site1-1"));
+    }
+    try (SessionClient board = connect("site1-2", "board")) {
+      assertThat(board.connectAck.isSessionPresent()).as("%s", board.connectAck).isTrue();
     }
   }
 
@@ -243,6 +291,14 @@ class AbsentSessionTest {
       }
       client.close();
     }
+  }
+
+  private void replaceOtherDisks() throws IOException {
+    for (String server : List.of("site1-2", "site1-3")) {
+      waitUntil(server + " is audited", () -> isAudited(server));
+      replaceDisk(server);
+    }
+    waitUntil("the new disks are audited", () -> isAudited("site1-2") && isAudited("site1-3"));
   }
 
   private void replaceDisk(String server) throws IOException {

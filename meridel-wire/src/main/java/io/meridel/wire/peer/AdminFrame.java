@@ -24,6 +24,7 @@ public sealed interface AdminFrame extends PeerFrame {
    *
    * @param done whether no unstable message depends on the copies of the query's leaving servers
    * @param coverageDeficits why the sender's disk is still needed after that
+   * @param sessionDeficit why an MQTT client must first connect to the sender, or empty
    */
   @Tag(51)
   record DrainProgress(
@@ -32,7 +33,8 @@ public sealed interface AdminFrame extends PeerFrame {
       long transferredBytes,
       long remainingBytes,
       String blockReason,
-      List<String> coverageDeficits)
+      List<String> coverageDeficits,
+      String sessionDeficit)
       implements AdminFrame {}
 
   /** Asks what the receiver has of {@code stream} or, if that is none, of {@code producer}. */
