@@ -141,6 +141,7 @@ final class MqttSession
       }
       case UNSUBSCRIBE -> subscriptionRequests.unsubscribe((MqttUnsubscribeMessage) packet);
       case PINGREQ -> {
+        reader.handlePing();
         client.recordRequest();
         client.runAfterNodeRoundTrip(() -> writer.write(MqttMessage.PINGRESP));
       }
@@ -197,6 +198,7 @@ final class MqttSession
    */
   void runMaintenance(Map<Long, Frontier> cursorsByVersion, boolean memoryExhausted) {
     boolean stalled = !writer.pollProgress() && phase == Phase.CONNECTED;
+    reader.checkHiddenProgress(stalled);
     if (stalled
         && (memoryExhausted || server.unsentMemory.quota.isHalfUsed())
         && !reader.releaseMemory()

@@ -77,6 +77,7 @@ final class OutboundFlow {
   private int activeQos2Count;
   private int stagedBytes;
   private boolean paused;
+  private boolean qos0Written;
   private @Nullable Exchange lastQos2Exchange;
   private @Nullable Future<?> receiptTimer;
 
@@ -167,6 +168,11 @@ final class OutboundFlow {
     return !writer.isWritable()
         || !reread.isEmpty()
         || (!staged.isEmpty() && staged.getFirst().ready);
+  }
+
+  /** Returns whether the socket is full, and may hold messages that get no acknowledgement. */
+  boolean mayHideProgress() {
+    return qos0Written && !writer.isWritable();
   }
 
   /** Returns whether the connection waits for the next message from the log. */
@@ -363,6 +369,7 @@ final class OutboundFlow {
   }
 
   private void writePublish(Staged next) {
+    qos0Written |= next.exchange == null;
     if (next.exchange != null) {
       activate(next.exchange);
       unreleasedCount += next.exchange.qos == 2 ? 1 : 0;

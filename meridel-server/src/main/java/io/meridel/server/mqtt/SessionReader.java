@@ -69,6 +69,7 @@ final class SessionReader implements Subscriber.Sink {
   private final RetainedReplays replays;
   private final LateValueGate lateValues;
   private final LossReports losses = new LossReports();
+  private final HiddenProgress hiddenProgress;
 
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
 
@@ -120,6 +121,7 @@ final class SessionReader implements Subscriber.Sink {
     this.recorder = recorder;
     this.mayHavePin = recorder.isPersistent();
     this.listener = listener;
+    this.hiddenProgress = new HiddenProgress(request.keepAliveSeconds(), System.nanoTime());
     this.lease = new CursorLease(services, executor, this, this::findLaggingCursor);
     this.loader =
         new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
@@ -388,6 +390,21 @@ final class SessionReader implements Subscriber.Sink {
     flow.handleReply(type, reply.messageId(), reply.reasonCode() >= 0);
     recordProgress();
     resume();
+  }
+
+  void handlePing() {
+    if (flow.mayHideProgress()) {
+      hiddenProgress.recordBlockedPing(System.nanoTime());
+    }
+  }
+
+  /** Runs about once a second. {@code stalled} is whether the socket has taken nothing since. */
+  void checkHiddenProgress(boolean stalled) {
+    if (!stalled || !flow.mayHideProgress()) {
+      hiddenProgress.recordSocketProgress(System.nanoTime());
+    } else if (hiddenProgress.isPossible(System.nanoTime())) {
+      recordProgress();
+    }
   }
 
   /** Gives up the waiting messages. Returns false if the connection still holds memory. */

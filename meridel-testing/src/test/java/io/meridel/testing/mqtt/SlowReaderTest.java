@@ -67,7 +67,7 @@ class SlowReaderTest {
     try (AutoCloseable _ =
         protocol.equals("native")
             ? subscribeNative(filter)
-            : subscribeMqtt(cluster, filter, qos, protocol.equals("session"))) {
+            : subscribeMqtt(cluster, filter, qos, protocol.equals("session"), 0)) {
       int storedCount = publishUntilRefused(publisher, 0);
       Thread.sleep(SLOW_DURATION);
       storedCount = publishUntilRefused(publisher, storedCount);
@@ -75,12 +75,24 @@ class SlowReaderTest {
       assertThat(storedCount).as("messages before the first refusal").isLessThan(MESSAGE_COUNT);
       assertThat(cluster.fetchStatus("site1-1").at("/log/pinnedBy").toString())
           .contains("subscriber ");
-      delayNanos = 0;
-      publishRemainder(publisher, storedCount);
-      waitUntil(
-          "the subscriber has all messages",
-          () -> !failure.isEmpty() || receivedCount.get() == MESSAGE_COUNT);
-      assertThat(failure).isEmpty();
+      readRemainder(publisher, storedCount);
+    }
+  }
+
+  /** The socket's buffers hide this rate for longer than the stall timeout. */
+  @Test
+  void qos0ReaderBehindAFullSocketMissesNothing() throws Exception {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    delayNanos = Duration.ofSeconds(4).toNanos();
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-1"));
+    try (AutoCloseable _ = subscribeMqtt(cluster, "#", 0, false, 10)) {
+      int storedCount = publishUntilRefused(publisher, 0);
+      Thread.sleep(SLOW_DURATION);
+      storedCount = publishUntilRefused(publisher, storedCount);
+
+      assertThat(storedCount).as("messages before the first refusal").isLessThan(MESSAGE_COUNT);
+      readRemainder(publisher, storedCount);
     }
   }
 
@@ -92,7 +104,7 @@ class SlowReaderTest {
         harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
     delayNanos = Duration.ofMillis(200).toNanos();
     MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-2"));
-    try (AutoCloseable _ = subscribeMqtt(cluster, "#", 1, true)) {
+    try (AutoCloseable _ = subscribeMqtt(cluster, "#", 1, true, 0)) {
       publishRemainder(publisher, 0);
       delayNanos = 0;
 
@@ -101,6 +113,19 @@ class SlowReaderTest {
           () -> !isConnected.getAsBoolean() || receivedCount.get() == MESSAGE_COUNT);
       assertThat(receivedCount).as("messages of the persistent session").hasValue(MESSAGE_COUNT);
     }
+  }
+
+  private void readRemainder(MeridelClient publisher, int storedCount) {
+    delayNanos = 0;
+    publishRemainder(publisher, storedCount);
+    waitUntil(
+        "the subscriber has all messages",
+        () ->
+            !failure.isEmpty()
+                || !isConnected.getAsBoolean()
+                || receivedCount.get() == MESSAGE_COUNT);
+    assertThat(failure).isEmpty();
+    assertThat(receivedCount).as("received messages").hasValue(MESSAGE_COUNT);
   }
 
   private static void publishRemainder(MeridelClient publisher, int storedCount) {
@@ -155,11 +180,12 @@ class SlowReaderTest {
   }
 
   private AutoCloseable subscribeMqtt(
-      LocalCluster cluster, String filter, int qos, boolean persistent) throws Exception {
+      LocalCluster cluster, String filter, int qos, boolean persistent, int keepAliveSeconds)
+      throws Exception {
     String uri = "tcp://" + cluster.describeServer("site1-1").mqtt();
     MqttAsyncClient client = new MqttAsyncClient(uri, "slow", new MemoryPersistence());
     MqttConnectOptions options = new MqttConnectOptions();
-    options.setKeepAliveInterval(0);
+    options.setKeepAliveInterval(keepAliveSeconds);
     options.setCleanSession(!persistent);
     client.connect(options).waitForCompletion();
     isConnected = client::isConnected;
