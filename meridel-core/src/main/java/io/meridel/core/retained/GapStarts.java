@@ -4,7 +4,6 @@ import io.meridel.core.stream.CausalPast;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.GapStart;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.message.MessageId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class GapStarts {
   /** The streams that were delivered when it was taken. It is immutable. */
   record Snapshot(Map<ProducerId, List<GapStart>> startsByProducer) {
-    /** {@code past} must be from the time of this snapshot. */
-    boolean implies(CausalPast past, MessageId message) {
-      return startsByProducer.getOrDefault(message.producer().getNumberingKey(), List.of()).stream()
-          .anyMatch(
-              start ->
-                  message.sequence() < start.firstSequence() && past.contains(start.stream(), 1));
+    /**
+     * Returns the highest first number of the streams of {@code producer} in {@code past}, or 0.
+     * {@code past} must be from the time of this snapshot.
+     */
+    long findLastStart(CausalPast past, ProducerId producer) {
+      return startsByProducer.getOrDefault(producer.getNumberingKey(), List.of()).stream()
+          .filter(start -> past.contains(start.stream(), 1))
+          .mapToLong(GapStart::firstSequence)
+          .max()
+          .orElse(0);
     }
   }
 

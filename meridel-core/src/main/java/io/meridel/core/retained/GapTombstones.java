@@ -2,6 +2,7 @@ package io.meridel.core.retained;
 
 import io.meridel.core.stream.CausalPast;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * After a gap in its numbers, a named producer's message replaces its earlier values by number. A
- * second message under such a number can be delivered later, so a tombstone replaces that too.
+ * After a gap in its numbers, a named producer's message replaces its earlier values by number. So
+ * does a held message that follows it. A second message under such a number can be delivered later,
+ * so a tombstone replaces that too.
  *
  * <p>Tombstones are messages of the state, under a key that sorts before every valid subject.
  */
@@ -41,24 +43,28 @@ final class GapTombstones {
     return subjects.hasNext() && isKey(subjects.next().getFirst().subject());
   }
 
-  /** Returns {@code tombstones} with that of {@code copy}, which supersedes any of its stream. */
+  /**
+   * Returns {@code tombstones} with one at the position of {@code copy}, which replaces the numbers
+   * below {@code limit}. It supersedes the lower ones of its stream.
+   */
   static List<RetainedMessage> addTombstone(
-      List<RetainedMessage> tombstones, RetainedMessage copy) {
-    List<RetainedMessage> result = new ArrayList<>(tombstones);
-    result.removeIf(
-        tombstone ->
-            tombstone.origin().stream() == copy.origin().stream()
-                && isEarlierNumber(tombstone, copy));
-    result.add(
+      List<RetainedMessage> tombstones, RetainedMessage copy, MessageId limit) {
+    RetainedMessage added =
         new RetainedMessage(
             createKey(copy.subject()),
-            copy.id(),
+            limit,
             copy.origin(),
             copy.streamSequence(),
             Frontier.EMPTY,
             copy.deliveryRank(),
             NO_HEADERS,
-            PAYLOAD));
+            PAYLOAD);
+    List<RetainedMessage> result = new ArrayList<>(tombstones);
+    result.removeIf(
+        tombstone ->
+            tombstone.origin().stream() == copy.origin().stream()
+                && isEarlierNumber(tombstone, added));
+    result.add(added);
     return result;
   }
 

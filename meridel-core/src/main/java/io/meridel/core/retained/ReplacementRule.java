@@ -125,8 +125,13 @@ final class ReplacementRule {
     boolean replaces = copy.id().sequence() > context.producerMark();
     List<RetainedMessage> kept = new ArrayList<>(2);
     for (RetainedMessage message : getMessages(copy.subject())) {
+      long gapStart = replaces ? findGapStart(message.id(), copy.id(), input, context) : 0;
       if (message.id().equals(copy.id())) {
         kept.add(message.addCopy(copy));
+      } else if (message.id().sequence() < gapStart) {
+        if (NamedIds.isNamed(message.id().producer())) {
+          addTombstone(copy, new MessageId(message.id().producer(), gapStart));
+        }
       } else if (!replaces || !isReplaced(message, copy.id(), input, context)) {
         kept.add(message);
       }
@@ -135,17 +140,21 @@ final class ReplacementRule {
       kept.add(copy);
     }
     if (NamedIds.isNamed(copy.id().producer())) {
-      String key = GapTombstones.createKey(copy.subject());
-      List<RetainedMessage> tombstones = getMessages(key);
+      List<RetainedMessage> tombstones = getMessages(GapTombstones.createKey(copy.subject()));
       if (GapTombstones.isReplaced(tombstones, copy, Objects.requireNonNull(input.batchPast()))) {
         kept.removeIf(message -> message.id().equals(copy.id()));
       }
       if (replaces && followsGap(input, context)) {
-        changes.put(key, GapTombstones.addTombstone(tombstones, copy));
+        addTombstone(copy, copy.id());
       }
     }
     kept.sort(RetainedMessage.ACCEPTANCE_ORDER);
     changes.put(copy.subject(), kept);
+  }
+
+  private void addTombstone(RetainedMessage copy, MessageId limit) {
+    String key = GapTombstones.createKey(copy.subject());
+    changes.put(key, GapTombstones.addTombstone(getMessages(key), copy, limit));
   }
 
   private List<RetainedMessage> getMessages(String subject) {
@@ -159,6 +168,26 @@ final class ReplacementRule {
   }
 
   /**
+   * Returns the number below which a held {@code successor} replaces the values of another
+   * producer, whose gap it follows, or 0.
+   */
+  private static long findGapStart(
+      MessageId value, MessageId successor, Input input, RetainedBlocks.Run context) {
+    // Only 0.3.0 and later set the flag, so older batches keep their effect.
+    return input.batch().header().sideStream()
+            && context.isGapless()
+            && !isSameProducer(value, successor)
+        ? input
+            .gapStarts()
+            .findLastStart(input.pasts().get(context.frontierIndex()), value.producer())
+        : 0;
+  }
+
+  private static boolean isSameProducer(MessageId first, MessageId second) {
+    return first.producer().getNumberingKey().equals(second.producer().getNumberingKey());
+  }
+
+  /**
    * Within a producer the numbers decide, since the token of a resend can cover its successors. A
    * name can have two messages with one number, from both sides of a split. Its next message is
    * delivered only after the one that its batch depends on.
@@ -166,7 +195,7 @@ final class ReplacementRule {
   private static boolean isReplaced(
       RetainedMessage message, MessageId successor, Input input, RetainedBlocks.Run context) {
     ProducerId producer = successor.producer();
-    if (message.id().producer().getNumberingKey().equals(producer.getNumberingKey())) {
+    if (isSameProducer(message.id(), successor)) {
       return message.id().sequence() < successor.sequence()
           && (!NamedIds.isNamed(producer)
               || followsGap(input, context)
@@ -176,10 +205,6 @@ final class ReplacementRule {
     return past.containsAnyCopy(message)
         || (context.hasClientPredecessors()
             && message.id().producer().high() == producer.high()
-            && input.pasts().get(context.frontierIndex() + 1).containsAnyCopy(message))
-        // Only 0.3.0 and later set the flag, so older batches keep their effect.
-        || (input.batch().header().sideStream()
-            && context.isGapless()
-            && input.gapStarts().implies(past, message.id()));
+            && input.pasts().get(context.frontierIndex() + 1).containsAnyCopy(message));
   }
 }

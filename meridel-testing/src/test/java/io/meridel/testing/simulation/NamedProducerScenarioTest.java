@@ -159,9 +159,24 @@ class NamedProducerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K12", message = "the values at the two sites")
   void serversAgreeAfterAReusedNumberAGapAndAnotherProducersHeldDeletion() {
-    Runnable heal = reuseNumberInThreeWaySplit();
+    checkHeldDeletionAfterAGap(reuseNumberInThreeWaySplit());
+    scenario.runFor(10 * SECOND);
+    assertThat(simulation.getServers())
+        .as("servers whose tombstones have expired")
+        .allMatch(server -> server.getNode().getRetained().getLatestState().getByteCount() == 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "K12", message = "the values at the two sites")
+  void serversAgreeIfOnlyOneMessageUnderTheReusedNumberIsAValue() {
+    Runnable heal = splitThreeWays();
+    publishNew(north, 1, "north");
+    publishRetained(south, 1, Frontier.EMPTY, "south");
+    checkHeldDeletionAfterAGap(heal);
+  }
+
+  private void checkHeldDeletionAfterAGap(Runnable heal) {
     SimulatedServer third = scenario.getServer("site1-3");
     Frontier cancellation = publishNew(third, 2, "cancellation").getToken();
     healWithLateSouthValue(heal, publishDeletionAfter(third, cancellation));
@@ -189,14 +204,19 @@ class NamedProducerScenarioTest {
 
   /** Stores two values under number 1 where the third server of each site cannot get them. */
   private Runnable reuseNumberInThreeWaySplit() {
+    Runnable heal = splitThreeWays();
+    publishRetained(north, 1, Frontier.EMPTY, "north");
+    publishRetained(south, 1, Frontier.EMPTY, "south");
+    return heal;
+  }
+
+  private Runnable splitThreeWays() {
     Runnable healPair =
         scenario.isolate(List.of(scenario.getServer("site1-3"), scenario.getServer("site2-3")));
     Runnable healSites =
         scenario.network.cut(
             simulation.getSite(1).subList(0, 2), simulation.getSite(2).subList(0, 2));
     scenario.runFor(5 * SECOND);
-    publishRetained(north, 1, Frontier.EMPTY, "north");
-    publishRetained(south, 1, Frontier.EMPTY, "south");
     return () -> {
       healPair.run();
       healSites.run();
