@@ -20,15 +20,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The app of a durable subscription is offline for more than a log budget of messages. Two of four
- * real servers keep its backlog, and the other two trim it.
+ * The app of a durable subscription is offline for more than a log budget of messages. Two real
+ * servers keep its backlog. Two further ones trim it, and a single further one refuses sends.
  */
 @Tag("long")
 class DurableBacklogTest {
@@ -51,12 +52,11 @@ class DurableBacklogTest {
   private Token intactCursor;
   private List<String> otherServers;
 
-  @BeforeEach
-  void createSubscription() throws IOException {
+  private void createSubscription(int serverCount) throws IOException {
     Commands.compilePreloadLibrary(faultDirectory, "failing_reads");
     cluster =
         harness.start(
-            RetentionTest.createSpec(1, 4)
+            RetentionTest.createSpec(1, serverCount)
                 .withEnvironment(
                     Map.of(
                         "LD_PRELOAD", faultDirectory.resolve("failing_reads.so").toString(),
@@ -71,8 +71,10 @@ class DurableBacklogTest {
     load = new BulkLoad(harness, otherServers.subList(0, 1), PAYLOAD_BYTES);
   }
 
-  @Test
-  void fullServerThatRestartsServesTheWholeBacklog() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void fullServerThatRestartsServesTheWholeBacklog(int serverCount) throws IOException {
+    createSubscription(serverCount);
     fillHolders();
     ProcessCluster.terminateServer(cluster, FIRST_HOLDER);
     cluster.startServers(FIRST_HOLDER);
@@ -83,14 +85,16 @@ class DurableBacklogTest {
     RetentionTest.waitUntilStable(cluster, load.getStoredCount());
   }
 
-  @Test
-  void limitEndsTheCopiesOnFullServers() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void limitEndsTheCopiesOnFullServers(int serverCount) throws IOException {
+    createSubscription(serverCount);
     load = new BulkLoad(harness, otherServers.subList(0, 1), 2048);
     fillHolders();
 
     operator.run(FIRST_HOLDER, "subscriptions set-limit " + DURABLE_NAME + " 8MiB");
     for (int second = 0; second < 30; second++) {
-      load.publishBytes(50 * 2048);
+      publishBytes(50 * 2048);
       Polling.sleep(Duration.ofSeconds(1));
     }
 
@@ -101,6 +105,7 @@ class DurableBacklogTest {
 
   @Test
   void readErrorsDiscardNothingOfTheLastIntactCopy() throws IOException {
+    createSubscription(4);
     publishStableBacklog();
     restartWithDamageAt(secondHolder);
     Path faultFile =
@@ -123,6 +128,7 @@ class DurableBacklogTest {
    */
   @Test
   void failedReadOfTheScrubDiscardsNothingOfTheOnlyCopy() throws IOException {
+    createSubscription(4);
     publishStableBacklog();
     operator.run(FIRST_HOLDER, "roster retire " + secondHolder);
     cluster.killServers(secondHolder);
@@ -142,6 +148,7 @@ class DurableBacklogTest {
 
   @Test
   void corruptBatchInTheBacklogEndsOtherReadersWithItsName() throws IOException {
+    createSubscription(4);
     publishStableBacklog();
     restartWithDamageAt(FIRST_HOLDER, secondHolder);
 
@@ -152,6 +159,7 @@ class DurableBacklogTest {
 
   @Test
   void auditRepairsTheOtherCopyBeforeADiskIsReplaced() throws IOException {
+    createSubscription(4);
     publishStableBacklog();
     restartWithDamageAt(secondHolder);
 
@@ -162,15 +170,26 @@ class DurableBacklogTest {
     load.checkHistory();
   }
 
+  /** Beside two full servers, a single one has no second copy and may refuse sends. */
+  private void publishBytes(long byteCount) {
+    if (otherServers.size() > 1) {
+      load.publishBytes(byteCount);
+    } else {
+      assertThat(load.publishUntilRefused(byteCount)).isSubsetOf("budget_full");
+    }
+  }
+
   private void fillHolders() {
-    load.publishBytes(BACKLOG_BYTES);
+    publishBytes(BACKLOG_BYTES);
     operator.waitForStatus(
         FIRST_HOLDER + "," + secondHolder,
         "the log is full and behind",
         status ->
             status.at("/log/pinnedBytes").asLong() > RetentionTest.BUDGET_BYTES * 3 / 4
                 && !status.path("acceptingSends").asBoolean());
-    cluster.waitForView(String.join(",", otherServers), ProcessCluster.TIMEOUT);
+    if (otherServers.size() > 1) {
+      cluster.waitForView(String.join(",", otherServers), ProcessCluster.TIMEOUT);
+    }
   }
 
   private void publishStableBacklog() {

@@ -250,8 +250,23 @@ class BadDiskScenarioTest {
             .orElseThrow();
     SimulatedServer damaged =
         scenario.simulation.getServersExcept(List.of(origin, absent)).getFirst();
-    // The sequencer's disk stalls before it hears of the second copy, so it logs no delivery.
-    scenario.simulation.schedule(SECOND / 50, origin.stallDisk());
+    checkTornTailIsRestored(scenario, origin, damaged, absent);
+  }
+
+  @Test
+  void custodianAtAnotherSiteRestoresAcknowledgedBatchThatLookedLikeTornTail() {
+    Scenario scenario = createScenario(3, 1);
+    SimulatedServer absent = scenario.getServer("site3-1");
+    absent.kill();
+    scenario.runFor(3 * SECOND);
+    checkTornTailIsRestored(
+        scenario, scenario.getServer("site1-1"), scenario.getServer("site2-1"), absent);
+  }
+
+  private static void checkTornTailIsRestored(
+      Scenario scenario, SimulatedServer origin, SimulatedServer damaged, SimulatedServer absent) {
+    // The damaged disk stalls before its server hears of the second copy, so it logs no delivery.
+    Runnable resumeOriginDisk = origin.stallDisk();
     SimulatedClient client = scenario.simulation.addClient(origin);
     client.setAcknowledgementFilter(
         _ -> {
@@ -259,8 +274,13 @@ class BadDiskScenarioTest {
           return true;
         });
     SentMessage message = client.publish(1, PAYLOAD_BYTES).getFirst();
+    scenario.simulation.waitUntil(
+        damaged + " has synced the batch",
+        SECOND,
+        () -> damaged.getObservedDisk().hasSynced(message.producer, message.producerSequence));
     scenario.runFor(SECOND / 100);
     Runnable resumeDisk = damaged.stallDisk();
+    resumeOriginDisk.run();
     scenario.runFor(SECOND);
     resumeDisk.run();
     assertThat(message.getStoredOn()).contains(damaged.getName());

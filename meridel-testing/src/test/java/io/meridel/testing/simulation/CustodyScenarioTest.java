@@ -241,6 +241,39 @@ class CustodyScenarioTest {
   }
 
   @Test
+  void forcedReplacementOfTheAbsentServerRestoresTheCustodyOfAWipedOne() {
+    List<SimulatedServer> custodians = storeWithSubstitute();
+    Runnable endLoss =
+        scenario.network.dropFrames((_, frame) -> frame instanceof CustodyFrame.CustodyRequest);
+    custodians.getLast().wipeDisk();
+    custodians.getLast().start();
+    simulation.waitForOneView(present, 30 * SECOND);
+    SimulatedServer added = simulation.addServer(absent);
+    // It never starts, so the oracles must not expect it to have the stable messages.
+    simulation.removeServer(added);
+    var request =
+        new RosterChange.Request(List.of(added.getInfo()), List.of(absent.getName()), true, false);
+    assertThat(
+            SimulatedCommand.start(
+                    simulation, custodians.getLast(), admin -> admin.startRosterChange(request))
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+    scenario.runFor(8 * SECOND);
+    assertThat(sumUnderReplicatedBytes()).isGreaterThan(PAYLOAD_BYTES);
+
+    endLoss.run();
+
+    simulation.waitUntil("custody is restored", 30 * SECOND, () -> sumUnderReplicatedBytes() == 0);
+    SentMessage message = simulation.getClients().getFirst().getMessages().getLast();
+    assertThat(present)
+        .filteredOn(
+            server -> getLog(server).findBatch(message.stream, message.streamSequence) != null)
+        .filteredOn(server -> findNeed(server, message) == KeepRule.Need.CUSTODY)
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
   void absentServerIsReplacedAndNoDiskThenHasTheOnlyCopy() {
     List<SimulatedServer> custodians = storeWithSubstitute();
     SimulatedServer added = simulation.addServer(absent);
@@ -271,6 +304,18 @@ class CustodyScenarioTest {
 
     assertThat(scenario.hasReceived(scenario.getSubscriber(wiped), message)).isTrue();
     assertThat(wiped.getStatus().log().pinnedBytes()).isLessThan(PAYLOAD_BYTES);
+    // The client has published other messages before one named the stalled server.
+    for (SimulatedServer server : present) {
+      long custodyBytes =
+          simulation.getClients().getFirst().getMessages().stream()
+              .filter(sent -> sent.getStoredOn().contains(server.getName()))
+              .mapToLong(
+                  sent -> getLog(server).findBatch(sent.stream, sent.streamSequence).length())
+              .sum();
+      assertThat(server.getStatus().log().pinnedBytes())
+          .as("the pinned bytes of %s", server)
+          .isBetween(custodyBytes, custodyBytes + PAYLOAD_BYTES - 1);
+    }
     assertThat(present)
         .filteredOn(server -> findNeed(server, message) == KeepRule.Need.CUSTODY)
         .extracting(SimulatedServer::getName)
