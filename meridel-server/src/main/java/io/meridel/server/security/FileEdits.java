@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An edit overrides the change that this server had delivered. For a change that arrives later,
  * its version and the time of the edit decide. An edit that only gives the file what the change's
  * own server had overrides nothing.
+ *
+ * <p>A change of 0.2.0 names only the hash of the whole entry. It lapses where the entry differs,
+ * unless a server at which it applies has the same value, which shows that this was not edited.
  */
 public final class FileEdits {
   static final String ABSENT = "absent";
@@ -38,6 +42,7 @@ public final class FileEdits {
    * @param hash of the file's value
    * @param editedAtMillis when the file got that value, or 0 if it always had it
    * @param changeVersion the version of the change to which {@code overridden} refers, or 0
+   * @param lapsed whether that change is one of 0.2.0 that does not apply by its rule
    * @param initialVersion the highest version of a change that can have preceded the file that this
    *     disk read first, or 0
    */
@@ -46,7 +51,12 @@ public final class FileEdits {
       long editedAtMillis,
       long changeVersion,
       boolean overridden,
-      long initialVersion) {}
+      boolean lapsed,
+      long initialVersion) {
+    private boolean keepsChange() {
+      return !overridden && !lapsed;
+    }
+  }
 
   /**
    * A delivered change.
@@ -124,7 +134,7 @@ public final class FileEdits {
   boolean isOverridden(String key, long changeVersion) {
     Observation observation = observationsByKey.get(key);
     return observation != null
-        && observation.overridden
+        && !observation.keepsChange()
         && observation.changeVersion == changeVersion;
   }
 
@@ -136,6 +146,7 @@ public final class FileEdits {
         edited ? modifiedAtMillis : previous == null ? 0 : previous.editedAtMillis;
     long changeVersion = previous == null ? 0 : previous.changeVersion;
     boolean overridden = previous != null && previous.overridden;
+    boolean lapsed = previous != null && previous.lapsed;
     long initialVersion =
         previous != null
             ? previous.initialVersion
@@ -145,25 +156,31 @@ public final class FileEdits {
       boolean differs = !hash.equals(change.fileHash);
       boolean precedesEdit = differs && change.version < editedAtMillis;
       if (change.version > changeVersion) {
-        overridden =
+        overridden = change.fileHash != null && precedesEdit;
+        lapsed =
             change.fileHash == null
-                ? !change.appliesAtUpgrade && !isKeepingAnnounced(key, hash, change.version)
-                : precedesEdit;
+                && (!change.appliesAtUpgrade
+                    || isAnnounced(key, hash, change.version, Observation::lapsed));
       } else {
         overridden |= edited && (recentKeys.contains(key) ? precedesEdit : differs);
       }
       changeVersion = change.version;
       overridden |= isOverrideAnnounced(key, hash, change.version, initialVersion);
+      lapsed = lapsed && !isAnnounced(key, hash, change.version, Observation::keepsChange);
     }
     Observation next =
-        new Observation(hash, editedAtMillis, changeVersion, overridden, initialVersion);
+        new Observation(hash, editedAtMillis, changeVersion, overridden, lapsed, initialVersion);
     if (!next.equals(previous)) {
       observationsByKey.put(key, next);
       storage.storeLocal(KEY_PREFIX + key, JsonFiles.formatLine(next));
       announceIfOverridden(key, next);
     }
-    if (change != null && change.fileHash == null && !change.appliesAtUpgrade && !overridden) {
-      // The rule of 0.2.0 would now decide otherwise at a server with an empty disk.
+    if (change != null
+        && change.fileHash == null
+        && next.keepsChange()
+        && (!change.appliesAtUpgrade
+            || isAnnounced(key, hash, changeVersion, Observation::lapsed))) {
+      // The rule of 0.2.0 has decided otherwise at another server, or would on an empty disk.
       announceObservation(key, next);
     }
     if (edited) {
@@ -189,17 +206,18 @@ public final class FileEdits {
                             || (hash.equals(ABSENT) && entry.getValue().editedAtMillis > 0))));
   }
 
-  private boolean isKeepingAnnounced(String key, String hash, long changeVersion) {
+  private boolean isAnnounced(
+      String key, String hash, long changeVersion, Predicate<Observation> decision) {
     return announcedByKey.getOrDefault(key, Map.of()).values().stream()
         .anyMatch(
             other ->
-                !other.overridden
+                decision.test(other)
                     && other.changeVersion == changeVersion
                     && other.hash.equals(hash));
   }
 
   private void announceIfOverridden(String key, Observation observation) {
-    if (observation.overridden) {
+    if (!observation.keepsChange()) {
       announceObservation(key, observation);
     }
   }

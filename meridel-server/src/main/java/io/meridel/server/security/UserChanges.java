@@ -100,11 +100,12 @@ final class UserChanges {
       return true;
     }
     String announcedKey = edits.applyEntry(key, entry.value());
-    if (announcedKey == null || !fileObserved || isOverridden(announcedKey)) {
+    if (announcedKey == null || !fileObserved) {
       return false;
     }
+    boolean wasOverridden = isOverridden(announcedKey);
     observeKey(announcedKey);
-    return isOverridden(announcedKey);
+    return isOverridden(announcedKey) != wasOverridden;
   }
 
   /** Follows each valid read of the file. The first call needs all changes so far. */

@@ -165,15 +165,8 @@ class UserChangesTest {
 
   @Test
   void changeOfTheEarlierFormatIsEvaluatedOnceByItsRule() {
-    String value =
-        "{\"fileEntryHash\":\"%s\",\"user\":%s}"
-            .formatted(
-                Sha256.computeHex(JsonFiles.formatLine(IN_FILE)), JsonFiles.formatLine(CHANGED));
-    appendToLog(
-        Map.of(
-            "password/crew", value,
-            "permissions/crew", value,
-            "password/gone", "{\"fileEntryHash\":\"absent\"}"));
+    appendChangeOfEarlierFormat();
+    appendToLog(Map.of("password/gone", "{\"fileEntryHash\":\"absent\"}"));
     User removed = User.create("gone", IN_FILE.passwordSha256(), Permissions.ALL);
 
     assertThat(new Server("a", IN_FILE, removed).deliverLog()).isEqualTo(Map.of("crew", CHANGED));
@@ -227,16 +220,44 @@ class UserChangesTest {
 
   @Test
   void passwordOfTheEarlierFormatOutlastsAnEditOfPermissionsAndAWipe() {
-    String value =
-        "{\"fileEntryHash\":\"%s\",\"user\":%s}"
-            .formatted(
-                Sha256.computeHex(JsonFiles.formatLine(IN_FILE)), JsonFiles.formatLine(CHANGED));
-    appendToLog(Map.of("password/crew", value, "permissions/crew", value));
+    appendChangeOfEarlierFormat();
     User edited = createUser("file", "depot/#");
     Map<String, User> expected = Map.of("crew", createUser("log", "depot/#"));
     assertThat(new Server("a", IN_FILE).editFile(edited)).isEqualTo(expected);
     assertThat(new Server("a", edited).deliverLog()).as("wiped").isEqualTo(expected);
     assertThat(new Server("new", edited).deliverLog()).as("new").isEqualTo(expected);
+  }
+
+  @Test
+  void otherPermissionsAtOneUpgradedServerReviveNoReplacedPassword() {
+    appendChangeOfEarlierFormat();
+    User edited = createUser("file", "depot/#");
+    Server unedited = new Server("a", IN_FILE);
+    Server differing = new Server("b", edited);
+
+    assertThat(unedited.deliverLog()).containsEntry("crew", CHANGED);
+    unedited.editFile(IN_FILE);
+    User expected = createUser("log", "depot/#");
+    assertThat(differing.deliverLog()).containsEntry("crew", expected);
+    assertThat(new Server("b", differing.storage, edited).deliverLog())
+        .as("restarted")
+        .containsEntry("crew", expected);
+    assertThat(new Server("b", edited).deliverLog()).as("wiped").containsEntry("crew", expected);
+  }
+
+  @Test
+  void changeThatHadLapsedAtAllServersBeforeTheUpgradeDoesNotReturn() {
+    appendChangeOfEarlierFormat();
+    User edited = createUser("file", "depot/#");
+    Server first = new Server("a", edited);
+    Server second = new Server("b", edited);
+    assertThat(first.deliverLog()).containsEntry("crew", edited);
+
+    first.editFile(IN_FILE);
+    second.editFile(IN_FILE);
+
+    assertThat(new Server("a", IN_FILE).deliverLog()).as("wiped").containsEntry("crew", IN_FILE);
+    assertThat(second.deliverLog()).containsEntry("crew", IN_FILE);
   }
 
   @Test
@@ -272,6 +293,14 @@ class UserChangesTest {
     server.deliverLog();
 
     assertThat(server.editFile(users[1])).isEmpty();
+  }
+
+  private void appendChangeOfEarlierFormat() {
+    String value =
+        "{\"fileEntryHash\":\"%s\",\"user\":%s}"
+            .formatted(
+                Sha256.computeHex(JsonFiles.formatLine(IN_FILE)), JsonFiles.formatLine(CHANGED));
+    appendToLog(Map.of("password/crew", value, "permissions/crew", value));
   }
 
   private void appendToLog(Map<String, String> entries) {
