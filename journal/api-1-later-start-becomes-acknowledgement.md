@@ -8,6 +8,6 @@
 
 **Fix.** A cursor counts as acknowledged only if an acknowledgement covers the start. A copy whose start is later than another's cursor is replaced by one at that cursor. It gets a new id, since the published progress of the old one would be wrong.
 
-**Cost.** The second app also gets the messages since the first one's cursor. The replaced copy is incomplete if its server has trimmed those. Acknowledgements stay cumulative: one by the second app covers all that its server had delivered before.
+**Cost.** The second app also gets the messages since the first one's cursor. [backlogfix-4](backlogfix-4-acknowledgement-covers-later-start.md) extends this to acknowledgements of the second app.
 
 **Test.** `DurableMergeScenarioTest.laterStartSkipsNoMessage`. Its four cases fail without the fix.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the clients and connectors, a model.
 
-**How it showed.** With no fault, an app deleted a name at one server and created it at another. The new subscription vanished, and 10 of 10 messages were missed. So it did, later, if the first server crashed after the deletion (api-5).
+**How it showed.** With no fault, an app deleted a name at one server and created it at another. The new subscription vanished, and 10 of 10 messages were missed. [api-5](api-5-deletion-before-crash-ends-successor.md) has the same cause.
 
 **Cause.** A deletion completed after the local sync, before its record was published.
 

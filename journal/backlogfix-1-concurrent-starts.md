@@ -1,4 +1,4 @@
-# backlogfix-1: Concurrent starts of one durable subscription skip messages (partly fixed)
+# backlogfix-1: Concurrent starts of one durable subscription skipped messages
 
 **Found by** an independent tester of the fixes for durable subscriptions, a model.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The fix of api-1 replaced a start only by an earlier one. Neither of two concurrent starts is earlier.
 
-**Fix.** A server continues after what both starts cover, if its history still has that, and the others follow it. If no server's history has it, each copy keeps its start. That is open: each side then has only the other's early messages, so no server could serve both, and a common start would end the subscription with `CURSOR_TRIMMED`. Only messages from before one of the two creations are skipped.
+**Fix.** A server continues after what both starts cover, if its history still has that. A first version kept each start otherwise, which still skipped messages silently. Now such a server sends the client to a copy that has
+the messages. If both logs have turned over, each side has only the other's early messages, and no server could serve both in order. The app then gets `CURSOR_TRIMMED`, or a gap event if it accepts one. The copies keep
+their backlogs meanwhile: replacing them by copies at the common start would have dropped their spill files. [backlogfix-4](backlogfix-4-acknowledgement-covers-later-start.md) has the mechanism.
 
-**Cost.** None.
+**Cost.** After both logs have turned over, the app must accept the gap once.
 
-**Test.** `DurableMergeScenarioTest.concurrentStartsSkipNoMessage` fails without the fix. `concurrentStartsSkipNoMessageAfterBothLogsTurnedOver` is expected to fail.
+**Test.** `DurableMergeScenarioTest.concurrentStartsSkipNoMessage` fails without the first version. `DurableStartScenarioTest.gapBetweenTrimmedStartsIsReportedAndKeepsTheBacklog` replaces a test that demanded the messages of both sides.

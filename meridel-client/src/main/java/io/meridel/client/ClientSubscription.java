@@ -107,7 +107,12 @@ public final class ClientSubscription implements AutoCloseable {
         threads,
         requestId ->
             new ClientFrame.AcknowledgeDurable(
-                requestId, durableName, attached.identity(), attached.filtersHash(), frontier));
+                requestId,
+                durableName,
+                attached.identity(),
+                attached.filtersHash(),
+                attached.skipped(),
+                frontier));
   }
 
   /** Ends the subscription. A callback that is running completes. A durable cursor stays. */
@@ -284,7 +289,11 @@ public final class ClientSubscription implements AutoCloseable {
       return attached == null
           ? request
           : new ClientFrame.ResumeDurable(
-              request, attached.identity(), attached.attachmentNumber(), acknowledged);
+              request,
+              attached.identity(),
+              attached.attachmentNumber(),
+              attached.skipped(),
+              acknowledged);
     }
 
     @Override

@@ -100,10 +100,42 @@ public sealed interface ControlRecord {
           owner,
           0,
           List.of(),
+          acknowledged ? Frontier.EMPTY : cursor,
           cursor,
           acknowledged ? CursorOrigin.ACKNOWLEDGEMENT : CursorOrigin.START,
           0,
           false);
+    }
+  }
+
+  /** A {@link DurableCopy} as release 0.2.0 stored it. */
+  @Tag(50)
+  record PrefixDurableCopy(
+      long id,
+      long server,
+      String name,
+      String owner,
+      long generation,
+      List<String> filters,
+      Frontier cursor,
+      CursorOrigin origin,
+      long limitBytes,
+      boolean limitExceeded)
+      implements ControlRecord {
+    public DurableCopy upgradeFormat() {
+      Frontier skipped = origin == CursorOrigin.ACKNOWLEDGEMENT ? Frontier.EMPTY : cursor;
+      return new DurableCopy(
+          id,
+          server,
+          name,
+          owner,
+          generation,
+          filters,
+          skipped,
+          cursor,
+          origin,
+          limitBytes,
+          limitExceeded);
     }
   }
 
@@ -120,10 +152,11 @@ public sealed interface ControlRecord {
    *
    * @param generation see {@link DurableIdentity}
    * @param filters sorted. They are empty in a copy of release 0.1.0 until its next attachment.
+   * @param skipped see {@link DurableRange}
    * @param limitBytes the most that the copy may keep, or 0
    * @param limitExceeded whether it has therefore ended, and keeps nothing
    */
-  @Tag(50)
+  @Tag(57)
   record DurableCopy(
       long id,
       long server,
@@ -131,6 +164,7 @@ public sealed interface ControlRecord {
       String owner,
       long generation,
       List<String> filters,
+      Frontier skipped,
       Frontier cursor,
       CursorOrigin origin,
       long limitBytes,
@@ -161,6 +195,10 @@ public sealed interface ControlRecord {
       return new DurableIdentity(owner, generation);
     }
 
+    public DurableRange getRange() {
+      return new DurableRange(skipped, cursor);
+    }
+
     public DurableCopy withFilters(List<String> newFilters) {
       return new DurableCopy(
           id,
@@ -169,6 +207,7 @@ public sealed interface ControlRecord {
           owner,
           generation,
           newFilters,
+          skipped,
           cursor,
           origin,
           limitBytes,
@@ -176,6 +215,10 @@ public sealed interface ControlRecord {
     }
 
     public DurableCopy withCursor(Frontier newCursor, CursorOrigin newOrigin) {
+      return withRange(new DurableRange(skipped, newCursor), newOrigin);
+    }
+
+    public DurableCopy withRange(DurableRange range, CursorOrigin newOrigin) {
       return new DurableCopy(
           id,
           server,
@@ -183,7 +226,8 @@ public sealed interface ControlRecord {
           owner,
           generation,
           filters,
-          newCursor,
+          range.skipped(),
+          range.cursor(),
           newOrigin,
           limitBytes,
           limitExceeded);
@@ -191,7 +235,17 @@ public sealed interface ControlRecord {
 
     public DurableCopy withLimit(long newLimitBytes, boolean exceeded) {
       return new DurableCopy(
-          id, server, name, owner, generation, filters, cursor, origin, newLimitBytes, exceeded);
+          id,
+          server,
+          name,
+          owner,
+          generation,
+          filters,
+          skipped,
+          cursor,
+          origin,
+          newLimitBytes,
+          exceeded);
     }
   }
 

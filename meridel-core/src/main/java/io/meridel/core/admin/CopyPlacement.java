@@ -1,5 +1,6 @@
 package io.meridel.core.admin;
 
+import io.meridel.core.durable.DurableRanges;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.roster.Roster;
 import io.meridel.wire.ControlRecord.DurableCopy;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  * possible, since clients fail over there. Rendezvous hashing spreads them. A server outside the
  * roster has none, also if a restored log lacks its retirement.
  */
-record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
+record CopyPlacement(long selfId, Roster roster, SharedCopies shared, DurableRanges ranges) {
   private static final int MIN_COPY_COUNT = 2;
 
   /** Returns whether this server, which has no copy of {@code name}, must create one. */
@@ -84,7 +85,8 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared) {
 
   private Stream<DurableCopy> streamComplete(DurableCopy copy) {
     return shared.getCopies(copy.name()).values().stream()
-        .filter(other -> other.isSameSubscription(copy) && isComplete(other));
+        .filter(other -> other.isSameSubscription(copy) && isComplete(other))
+        .filter(other -> ranges.covers(copy.getRange(), other.skipped()));
   }
 
   private boolean isComplete(DurableCopy copy) {

@@ -43,6 +43,19 @@ final class DurableErrors {
             + " was deleted and created again, and this client cannot tell the two apart; subscribe again without a cursor, or upgrade the client to 0.3.0");
   }
 
+  static AdminException createEarlierStartError(String name) {
+    return AdminException.createConflict(
+        formatPinName(name)
+            + " was created twice, and the other creation needs messages that precede this client's start; subscribe again without a cursor to get them");
+  }
+
+  static AdminException createSkippedMessagesError(String name) {
+    return new AdminException(
+        ErrorCode.CURSOR_TRIMMED,
+        formatPinName(name)
+            + " was created twice, and no copy has all messages after both starts; subscribe from the earliest message to accept the gap and get the remaining ones");
+  }
+
   static AdminException createNotFound(String name) {
     return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " does not exist");
   }

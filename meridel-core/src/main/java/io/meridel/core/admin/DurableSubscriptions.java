@@ -3,9 +3,11 @@ package io.meridel.core.admin;
 import static io.meridel.core.admin.DurableErrors.checkLimit;
 import static io.meridel.core.admin.DurableErrors.checkOwner;
 import static io.meridel.core.admin.DurableErrors.createDeletedError;
+import static io.meridel.core.admin.DurableErrors.createEarlierStartError;
 import static io.meridel.core.admin.DurableErrors.createLimitError;
 import static io.meridel.core.admin.DurableErrors.createNotFound;
 import static io.meridel.core.admin.DurableErrors.createRecreatedError;
+import static io.meridel.core.admin.DurableErrors.createSkippedMessagesError;
 import static io.meridel.core.durable.DurablePins.formatPinName;
 
 import io.meridel.core.Rule;
@@ -13,6 +15,7 @@ import io.meridel.core.Subscription;
 import io.meridel.core.durable.CopyReplicator;
 import io.meridel.core.durable.DurableLimits;
 import io.meridel.core.durable.DurablePins;
+import io.meridel.core.durable.DurableRanges;
 import io.meridel.core.durable.FilterQuota;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SharedCopies;
@@ -35,6 +38,7 @@ import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.ControlRecord.DurableDeletion;
 import io.meridel.wire.ControlRecord.DurableLimit;
 import io.meridel.wire.DurableIdentity;
+import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ClientProtocol;
@@ -89,14 +93,28 @@ public final class DurableSubscriptions {
    * What a client repeats when it attaches again.
    *
    * @param attachmentNumber decides which of two clients is the newer. It comes from a wall clock.
+   * @param skipped the messages that the client's acknowledgements do not cover
    * @param acknowledged whether the start of the request is an acknowledged cursor
    */
-  public record Resumption(DurableIdentity identity, long attachmentNumber, boolean acknowledged) {}
+  public record Resumption(
+      DurableIdentity identity, long attachmentNumber, Frontier skipped, boolean acknowledged) {}
 
   /** What an acknowledgement is for. Both sides of a split can give one identity other filters. */
-  public record Target(DurableIdentity identity, long filtersHash) {}
+  public record Target(DurableIdentity identity, long filtersHash, Frontier skipped) {}
 
-  private record Attached(Attachment attachment, long number, Frontier acknowledgedCursor) {}
+  private record Attached(
+      Attachment attachment,
+      Resumption resumption,
+      Frontier acknowledgedCursor,
+      boolean confirmed) {
+    Attached confirm(Frontier skipped) {
+      return new Attached(
+          attachment,
+          new Resumption(resumption.identity(), resumption.attachmentNumber(), skipped, false),
+          acknowledgedCursor,
+          true);
+    }
+  }
 
   /**
    * What a client attaches with.
@@ -125,6 +143,16 @@ public final class DurableSubscriptions {
               && start instanceof Subscription.Start.After after
           ? after.cursor()
           : Frontier.EMPTY;
+    }
+
+    /** A cursor of the app's own says that it needs no earlier message. */
+    Frontier selectSkipped(DurableCopy copy) {
+      if (resumption != null) {
+        return resumption.skipped();
+      }
+      return start instanceof Subscription.Start.After && !mayResume
+          ? Frontier.EMPTY
+          : copy.skipped();
     }
 
     /** A first attachment. */
@@ -182,6 +210,8 @@ public final class DurableSubscriptions {
   private final Tombstones tombstones = new Tombstones();
   private final DurableLimits limits = new DurableLimits();
   private final FilterQuota filterQuota = new FilterQuota();
+  private final DurableRanges ranges;
+  private final CopyStarts starts;
   private final CopyReplicator replicator;
   private final CopyPlacement placement;
   private final CursorExchange exchange;
@@ -206,9 +236,6 @@ public final class DurableSubscriptions {
 
   /** The copies without filters whose subscriptions may have got some. */
   private final Set<String> unfilteredNames = new LinkedHashSet<>();
-
-  /** The copies without an acknowledgement, whose subscriptions may have an earlier cursor. */
-  private final Set<String> unacknowledgedNames = new LinkedHashSet<>();
 
   /** The copies of which a neighbour has said, since the start, that they are not deleted. */
   private final Set<String> confirmedNames = new HashSet<>();
@@ -236,8 +263,10 @@ public final class DurableSubscriptions {
     this.pins = pins;
     this.space = space;
     this.peers = peers;
-    this.replicator = new CopyReplicator(context, roster, pins, shared, peers);
-    this.placement = new CopyPlacement(context.getSelfId(), roster, shared);
+    this.ranges = new DurableRanges(streams);
+    this.starts = new CopyStarts(ranges, shared);
+    this.replicator = new CopyReplicator(context, roster, pins, shared, ranges, peers);
+    this.placement = new CopyPlacement(context.getSelfId(), roster, shared, ranges);
     this.rescues = new CopyRescues(context, placement);
     this.deletionWaits = new DeletionWaits(context, journal, syncQueue, tombstones, peers);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
@@ -281,7 +310,7 @@ public final class DurableSubscriptions {
       storeChange(copy.withFilters(request.filters()));
     }
     Attached previous = attachmentsByName.get(name);
-    long minNumber = previous == null ? 0 : previous.number();
+    long minNumber = previous == null ? 0 : previous.resumption().attachmentNumber();
     Resumption resumption = request.resumption();
     long number =
         resumption == null
@@ -294,15 +323,25 @@ public final class DurableSubscriptions {
       throw conflict;
     }
     endAttachment(name, conflict);
-    attachmentsByName.put(name, new Attached(attachment, number, request.getAcknowledgedCursor()));
+    Resumption next =
+        new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
+    attachmentsByName.put(
+        name, new Attached(attachment, next, request.getAcknowledgedCursor(), false));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
-    if (hasCursor) {
+    if (hasCursor && ranges.covers(copy.getRange(), next.skipped())) {
       confirm.run();
     } else {
       exchange.fetchCursors(name, confirm);
     }
-    return new Resumption(copy.getIdentity(), number, false);
+    return next;
+  }
+
+  /**
+   * Returns what the attached client repeats. It is final from {@link Attachment#onAttached} on.
+   */
+  public Resumption getResumption(String name) {
+    return Objects.requireNonNull(attachmentsByName.get(name)).resumption();
   }
 
   /** Takes the filters of a {@link Request} or a copy, which are sorted. */
@@ -366,8 +405,17 @@ public final class DurableSubscriptions {
               + " has not heard of");
     }
     DurableCopy copy = requireLocalCopy(matching);
-    DurableCopy advanced =
-        copy.withCursor(compactCursor(copy.cursor().join(cursor)), selectOrigin(copy, cursor));
+    DurableRange range =
+        new DurableRange(target == null ? copy.skipped() : target.skipped(), cursor);
+    if (!ranges.covers(copy.getRange(), range.skipped())) {
+      throw streams.canExpand(copy.cursor())
+          ? createEarlierStartError(name)
+          : new AdminException(
+              ErrorCode.UNAVAILABLE,
+              "this server has not delivered the cursor of " + formatPinName(name));
+    }
+    DurableCopy advanced = extendCopy(copy, range);
+    checkCursorSize(advanced.cursor());
     if (unloggedNames.remove(name) || !advanced.equals(copy)) {
       journal.append(pins.putCopy(advanced));
       replicator.markAdvanced(name);
@@ -509,6 +557,7 @@ public final class DurableSubscriptions {
         apply(old.upgradeFormat());
         shared.markLegacy(old.id());
       }
+      case ControlRecord.PrefixDurableCopy old -> apply(old.upgradeFormat());
       case DurableCopy copy -> applyCopy(copy, true);
       case ControlRecord.IncompleteDurableCopy(DurableCopy copy) -> applyCopy(copy, false);
       case ControlRecord.DurableProgress progress -> shared.applyProgress(progress);
@@ -571,6 +620,7 @@ public final class DurableSubscriptions {
       case JournalRecord.UnfilteredDurableStored old ->
           pins.replayCopy(
               new JournalRecord.DurableStored(old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY));
+      case JournalRecord.PrefixDurableStored old -> replay(old.upgradeFormat());
       case JournalRecord.DurableStored stored -> {
         pins.replayCopy(stored);
         revivedNames.remove(stored.copy().name());
@@ -621,6 +671,7 @@ public final class DurableSubscriptions {
     limits.listUndelivered().forEach(replicator::publishCommand);
     pins.listCopies().forEach(copy -> replicator.markChanged(copy.name()));
     shared.getNames().forEach(replicator::markChanged);
+    shared.getNames().forEach(starts::scheduleCheck);
   }
 
   void onQuery(Peer sender, SubscriptionFrame.CursorQuery query) {
@@ -637,27 +688,37 @@ public final class DurableSubscriptions {
             && local.isSameSubscription(queried)
             && peers.isReady()
             && isKnown(name, queried.getIdentity());
-    Frontier cursor =
-        streamCopies(name)
-            .filter(copy -> copy.isAcknowledged() && !copy.limitExceeded())
-            .filter(copy -> copy.isSameGeneration(queried) || (merges && copy.equals(local)))
-            .map(DurableCopy::cursor)
-            .reduce(Frontier.EMPTY, Frontier::join);
+    // The requester lacks the opening frontiers that a compact cursor relies on.
+    List<DurableRange> otherRanges =
+        DurableRanges.groupByStart(
+                streamCopies(name)
+                    .filter(copy -> !copy.limitExceeded())
+                    .filter(
+                        copy -> copy.isSameGeneration(queried) || (merges && copy.equals(local)))
+                    .map(DurableCopy::getRange))
+            .stream()
+            .filter(
+                range ->
+                    !range.skipped().equals(queried.skipped())
+                        || !queried.cursor().covers(range.cursor()))
+            .map(range -> new DurableRange(range.skipped(), streams.expand(range.cursor())))
+            .toList();
     boolean follows = !deleted && local != null && local.isSameGeneration(queried);
     // Other servers' acknowledgements go on while this log is full, so it keeps them in memory.
-    boolean stores = follows && space.hasFreeSpace();
-    // The requester lacks the opening frontiers that a compact cursor relies on.
+    boolean stores =
+        follows && space.hasFreeSpace() && ranges.covers(local.getRange(), queried.skipped());
     SubscriptionFrame.CursorAnswer answer =
         new SubscriptionFrame.CursorAnswer(
             query.queryId(),
             name,
             queried.id(),
-            queried.isAcknowledged() && queried.cursor().covers(cursor)
-                ? Frontier.EMPTY
-                : streams.expand(cursor),
+            otherRanges,
             deleted,
             stores,
-            local != null && local.isSameSubscription(queried) && coverage.isConfirmable(local),
+            local != null
+                && local.isSameSubscription(queried)
+                && ranges.covers(queried.getRange(), local.skipped())
+                && coverage.isConfirmable(local),
             tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
             limits.findLimit(queried).stream().toList());
     if (follows) {
@@ -684,7 +745,7 @@ public final class DurableSubscriptions {
     suspendRestoredCopies();
     reviveCopies();
     adoptFilters();
-    replaceLaterStarts();
+    starts.runChecks(name -> Optional.ofNullable(pins.findCopy(name)).ifPresent(this::rewindCopy));
     pins.tick(this::onLimitExceeded);
     queryPinningCursors();
     staleNames.forEach(name -> exchange.fetchCursors(name, () -> {}));
@@ -712,6 +773,22 @@ public final class DurableSubscriptions {
     if (copy == null || !isAttached(name, attachment)) {
       return;
     }
+    Optional<DurableCopy> earlier = rewindCopy(copy);
+    if (earlier.isEmpty() && !copy.equals(pins.findCopy(name))) {
+      syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
+      return;
+    }
+    DurableCopy merged = earlier.orElse(copy);
+    Frontier skipped = request.selectSkipped(copy);
+    boolean skipsMessages =
+        streams.canExpand(merged.cursor()) && !ranges.covers(merged.getRange(), skipped);
+    AdminException refusal = skipsMessages ? findLaterStartRefusal(merged, request) : null;
+    if (refusal != null) {
+      endAttachment(name, refusal);
+      return;
+    }
+    attachmentsByName.computeIfPresent(
+        name, (_, attached) -> attached.confirm(skipsMessages ? Frontier.EMPTY : skipped));
     Frontier cursor =
         request.start() instanceof Subscription.Start.After ? request.readCursor() : copy.cursor();
     pins.closeGap(name, coverage.computeProgress(copy));
@@ -719,8 +796,22 @@ public final class DurableSubscriptions {
     if (pins.hasMatchesAfter(name, cursor)
         || !streams.covers(StreamState::getDelivered, cursor)
         || !redirectClient(name, cursor)) {
-      attachment.onAttached(copy.cursor(), copy.origin() == CursorOrigin.GAP);
+      attachment.onAttached(copy.cursor(), skipsMessages || copy.origin() == CursorOrigin.GAP);
     }
+  }
+
+  /**
+   * Returns null if the client accepts a gap between the cursor of {@code merged} and its start.
+   */
+  private @Nullable AdminException findLaterStartRefusal(DurableCopy merged, Request request) {
+    if (request.start() instanceof Subscription.Start.After) {
+      return createEarlierStartError(merged.name());
+    }
+    List<Long> holders = placement.listCompleteHolders(merged);
+    if (!holders.isEmpty()) {
+      return createRedirection(merged.name(), holders);
+    }
+    return request.acceptsGap() ? null : createSkippedMessagesError(merged.name());
   }
 
   /** A server that could only redirect the client creates no copy, which would pin its log. */
@@ -774,13 +865,10 @@ public final class DurableSubscriptions {
       return;
     }
     confirmedNames.add(local.name());
-    if (!answer.cursor().isEmpty()
-        && !local.limitExceeded()
-        && hasLaterStart(local, answer.cursor())) {
-      storeNewCopy(
-          context.generateId(), local.withCursor(answer.cursor(), CursorOrigin.ACKNOWLEDGEMENT));
-    } else {
-      followCursor(local, answer.cursor());
+    for (DurableRange range : answer.ranges()) {
+      DurableCopy current = Objects.requireNonNull(pins.findCopy(local.name()));
+      starts.addAnswer(current, range);
+      followRange(current, range);
     }
     answer.limits().stream()
         .filter(
@@ -819,8 +907,8 @@ public final class DurableSubscriptions {
       pins.scanToHead();
       replicator.markProgressProvisional();
     }
-    if (local != null && !local.isAcknowledged()) {
-      unacknowledgedNames.add(copy.name());
+    if (local != null && !local.skipped().equals(copy.skipped())) {
+      starts.scheduleCheck(copy.name());
     }
   }
 
@@ -915,14 +1003,11 @@ public final class DurableSubscriptions {
    */
   private void followCopy(DurableCopy copy) {
     DurableCopy local = pins.findCopy(copy.name());
-    if (local == null
-        || !copy.isAcknowledged()
-        || copy.limitExceeded()
-        || shared.isDeleted(copy.id())) {
+    if (local == null || copy.limitExceeded() || shared.isDeleted(copy.id())) {
       return;
     }
     if (copy.isSameGeneration(local)) {
-      followCursor(local, copy.cursor());
+      followRange(local, copy.getRange());
     } else if (copy.isSameSubscription(local)) {
       staleNames.add(copy.name());
     }
@@ -995,60 +1080,54 @@ public final class DurableSubscriptions {
     }
   }
 
-  private void followCursor(DurableCopy local, Frontier cursor) {
-    if (!streams.implies(local.cursor(), cursor)) {
-      if (local.limitExceeded()) {
-        revivedNames.add(local.name());
-      }
-      unloggedNames.add(local.name());
-      pins.putCopy(
-          local.withCursor(
-              streams.compact(local.cursor().join(cursor)), selectOrigin(local, cursor)));
+  private void followRange(DurableCopy local, DurableRange range) {
+    if (range.skipped().covers(range.cursor())
+        || !ranges.covers(local.getRange(), range.skipped())) {
+      return;
     }
+    DurableCopy extended = extendCopy(local, range);
+    if (extended.getRange().equals(local.getRange())) {
+      return;
+    }
+    if (local.limitExceeded() && !extended.cursor().equals(local.cursor())) {
+      revivedNames.add(local.name());
+    }
+    if (!extended.skipped().equals(local.skipped())) {
+      replicator.markAdvanced(local.name());
+    }
+    unloggedNames.add(local.name());
+    pins.putCopy(extended);
+  }
+
+  private DurableCopy extendCopy(DurableCopy local, DurableRange range) {
+    return local.withRange(
+        ranges.extend(local.getRange(), range),
+        ranges.covers(range, local.skipped()) ? CursorOrigin.ACKNOWLEDGEMENT : local.origin());
   }
 
   /**
-   * A start that an acknowledgement does not cover is no acknowledgement, so no copy follows it.
+   * A subscription that was created twice continues from the cursor that both creations permit. A
+   * cursor never moves back, so the copy with the later start is replaced. If this server's history
+   * lacks that cursor, the copy keeps its messages, and the result has the cursor. A client whose
+   * start it does not cover is ended.
    */
-  private CursorOrigin selectOrigin(DurableCopy local, Frontier acknowledged) {
-    return hasLaterStart(local, acknowledged) ? local.origin() : CursorOrigin.ACKNOWLEDGEMENT;
-  }
-
-  private boolean hasLaterStart(DurableCopy local, Frontier cursor) {
-    return !local.isAcknowledged() && !streams.implies(cursor, local.cursor());
-  }
-
-  /**
-   * A subscription that was created twice continues after its acknowledgements, or else after what
-   * both starts cover, if this server's history has that. A cursor never moves back, so the copy
-   * with the later start is replaced.
-   */
-  private void replaceLaterStarts() {
-    for (String name : unacknowledgedNames) {
-      DurableCopy local = pins.findCopy(name);
-      if (local == null || local.limitExceeded()) {
-        continue;
-      }
-      List<DurableCopy> others =
-          shared.listSameGeneration(local).stream()
-              .filter(copy -> copy.server() != context.getSelfId() && !copy.limitExceeded())
-              .toList();
-      if (others.stream().noneMatch(copy -> hasLaterStart(local, copy.cursor()))) {
-        continue;
-      }
-      DurableCopy merged = mergeCursors(others);
-      Frontier commonStart =
-          others.stream()
-              .map(copy -> streams.expand(copy.cursor()))
-              .reduce(streams.expand(local.cursor()), Frontier::meet);
-      if (!merged.isAcknowledged() && streams.implies(commonStart, pins.getFloor())) {
-        storeNewCopy(context.generateId(), local.withCursor(commonStart, local.origin()));
-      } else if (hasLaterStart(local, merged.cursor())
-          && (merged.isAcknowledged() || streams.implies(local.cursor(), merged.cursor()))) {
-        inheritCopy(others);
-      }
+  private Optional<DurableCopy> rewindCopy(DurableCopy local) {
+    Optional<DurableCopy> earlier =
+        local.limitExceeded() ? Optional.empty() : starts.findEarlierCursor(local);
+    if (earlier.isEmpty()) {
+      return earlier;
     }
-    unacknowledgedNames.clear();
+    Attached attached = attachmentsByName.get(local.name());
+    if (attached != null
+        && attached.confirmed()
+        && !ranges.covers(earlier.get().getRange(), attached.resumption().skipped())) {
+      endAttachment(local.name(), createEarlierStartError(local.name()));
+    }
+    if (!coverage.isAfterFloor(earlier.get())) {
+      return earlier;
+    }
+    storeNewCopy(context.generateId(), earlier.get());
+    return Optional.empty();
   }
 
   /** Returns this server's copy alone, or else those of other servers. */
@@ -1118,9 +1197,7 @@ public final class DurableSubscriptions {
     return inheritCopy(known);
   }
 
-  /**
-   * Continues from the acknowledged cursors of {@code others}, or else from their earliest start.
-   */
+  /** Continues from the cursor that {@code others} permit. */
   private DurableCopy inheritCopy(List<DurableCopy> others) {
     DurableCopy template =
         Collections.min(
@@ -1128,33 +1205,17 @@ public final class DurableSubscriptions {
             Comparator.comparing(DurableCopy::limitExceeded)
                 .thenComparing(copy -> copy.server() != context.getSelfId()));
     List<DurableCopy> copies = others.stream().filter(template::isSameGeneration).toList();
-    DurableCopy merged = mergeCursors(copies);
-    // A restored copy keeps its id, which the later records of its former disk name.
+    DurableCopy merged = starts.mergeCursors(template, copies);
+    // A restored copy keeps its id, which the later records of its former disk name. The published
+    // progress of that id holds only from its cursor on.
     long id =
         copies.stream()
             .filter(copy -> copy.server() == context.getSelfId())
+            .filter(copy -> streams.implies(merged.cursor(), copy.cursor()))
             .mapToLong(DurableCopy::id)
             .findFirst()
             .orElseGet(context::generateId);
-    return storeNewCopy(id, template.withCursor(merged.cursor(), merged.origin()));
-  }
-
-  /** Returns one of {@code copies} with all their acknowledgements, or else the earliest. */
-  private DurableCopy mergeCursors(List<DurableCopy> copies) {
-    DurableCopy earliest =
-        copies.stream()
-            .reduce(
-                (first, second) ->
-                    streams.implies(first.cursor(), second.cursor()) ? second : first)
-            .orElseThrow();
-    Optional<Frontier> acknowledged =
-        copies.stream()
-            .filter(DurableCopy::isAcknowledged)
-            .map(DurableCopy::cursor)
-            .reduce(Frontier::join);
-    return acknowledged
-        .map(cursor -> earliest.withCursor(cursor, CursorOrigin.ACKNOWLEDGEMENT))
-        .orElse(earliest);
+    return storeNewCopy(id, merged);
   }
 
   private DurableCopy storeNewCopy(long id, DurableCopy template) {
@@ -1166,6 +1227,7 @@ public final class DurableSubscriptions {
             template.owner(),
             template.generation(),
             template.filters(),
+            template.skipped(),
             streams.compactFully(template.cursor()),
             template.origin(),
             template.limitBytes(),
@@ -1219,6 +1281,13 @@ public final class DurableSubscriptions {
     if (afterGap && !request.acceptsGap()) {
       throw new AdminException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE);
     }
+    CursorOrigin origin = afterGap ? CursorOrigin.GAP : CursorOrigin.START;
+    Frontier skipped = cursor;
+    Resumption resumption = request.resumption();
+    if (resumption != null && resumption.acknowledged()) {
+      skipped = resumption.skipped();
+      origin = skipped.covers(cursor) ? origin : CursorOrigin.ACKNOWLEDGEMENT;
+    }
     DurableIdentity identity = request.getIdentity();
     if (identity == null) {
       List<Long> generations = tombstones.listOpenGenerations(name, caller.user());
@@ -1234,8 +1303,9 @@ public final class DurableSubscriptions {
             identity.owner(),
             identity.generation(),
             request.filters(),
+            skipped,
             cursor,
-            afterGap ? CursorOrigin.GAP : CursorOrigin.START,
+            origin,
             caller.limitBytes(),
             false));
   }
@@ -1256,9 +1326,10 @@ public final class DurableSubscriptions {
     Attached attached = attachmentsByName.get(copy.name());
     if (attached != null) {
       Frontier cursor = attached.acknowledgedCursor();
-      if (canAcknowledge(cursor) && !streams.implies(copy.cursor(), cursor)) {
-        followCursor(copy, cursor);
-      } else {
+      if (canAcknowledge(cursor)) {
+        followRange(copy, new DurableRange(attached.resumption().skipped(), cursor));
+      }
+      if (copy.equals(pins.findCopy(copy.name()))) {
         endAtLimit(copy);
       }
       return;
@@ -1308,6 +1379,7 @@ public final class DurableSubscriptions {
     unloggedNames.remove(name);
     replicator.markChanged(name);
     confirmedNames.remove(name);
+    starts.removeAnswers(name);
     releaseFilters(name);
     endAttachment(name, createDeletedError(name));
   }
@@ -1332,8 +1404,12 @@ public final class DurableSubscriptions {
 
   private Frontier compactCursor(Frontier cursor) {
     Frontier compact = streams.compact(cursor);
-    checkLimit("cursor entries", compact.size(), ClientProtocol.MAX_TOKEN_ENTRIES);
+    checkCursorSize(compact);
     return compact;
+  }
+
+  private static void checkCursorSize(Frontier cursor) {
+    checkLimit("cursor entries", cursor.size(), ClientProtocol.MAX_TOKEN_ENTRIES);
   }
 
   /**

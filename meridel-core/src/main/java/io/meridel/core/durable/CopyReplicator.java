@@ -32,6 +32,7 @@ public final class CopyReplicator {
   private final Roster roster;
   private final DurablePins pins;
   private final SharedCopies shared;
+  private final DurableRanges ranges;
   private final RecordPublisher publisher;
   private final Set<String> advancedNames = new LinkedHashSet<>();
   private final LinkedHashSet<String> dueNames = new LinkedHashSet<>();
@@ -52,7 +53,9 @@ public final class CopyReplicator {
       Roster roster,
       DurablePins pins,
       SharedCopies shared,
+      DurableRanges ranges,
       RecordPublisher publisher) {
+    this.ranges = ranges;
     this.context = context;
     this.roster = roster;
     this.pins = pins;
@@ -153,7 +156,14 @@ public final class CopyReplicator {
     boolean published = true;
     for (DurableCopy copy : shared.getCopies(name).values()) {
       boolean deleted = shared.isDeleted(copy.id());
-      boolean replaced = local != null && local.id() != copy.id() && local.isSameSubscription(copy);
+      // A record that needs messages before the local start is the evidence that they are missing.
+      boolean replaced =
+          local != null
+              && local.id() != copy.id()
+              && local.isSameSubscription(copy)
+              && (copy.server() == context.getSelfId()
+                  || copy.limitExceeded()
+                  || ranges.covers(copy.getRange(), local.skipped()));
       boolean removable = copy.server() == context.getSelfId() || roster.isRetired(copy.server());
       if (removable && (deleted || replaced)) {
         published &=

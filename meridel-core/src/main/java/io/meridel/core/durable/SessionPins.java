@@ -292,6 +292,7 @@ public final class SessionPins implements SessionHistory {
                   key.user(),
                   position.generation(),
                   filters,
+                  Frontier.EMPTY,
                   position.cursor(),
                   CursorOrigin.ACKNOWLEDGEMENT,
                   0,

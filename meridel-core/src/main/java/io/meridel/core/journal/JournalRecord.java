@@ -112,6 +112,16 @@ public record JournalRecord(JournalPosition before, Event event) {
   public record UnfilteredDurableStored(ControlRecord.UnfilteredDurableCopy copy)
       implements Event {}
 
+  /** A {@link DurableStored} as release 0.2.0 wrote it. */
+  @Tag(50)
+  public record PrefixDurableStored(
+      ControlRecord.PrefixDurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
+      implements Event {
+    public DurableStored upgradeFormat() {
+      return new DurableStored(copy.upgradeFormat(), minIndex, firstChunkId, gap);
+    }
+  }
+
   /**
    * This server's copy of a durable subscription is created or changed.
    *
@@ -119,7 +129,7 @@ public record JournalRecord(JournalPosition before, Event event) {
    * @param firstChunkId the first spill chunk that was written with regard to the copy
    * @param gap the history floor at the copy's creation, or empty if its cursor covered that
    */
-  @Tag(50)
+  @Tag(56)
   public record DurableStored(
       ControlRecord.DurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
       implements Event {}

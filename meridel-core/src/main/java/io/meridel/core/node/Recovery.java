@@ -150,6 +150,7 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.BaselineAdopted adopted -> parts.retention.adoption.apply(adopted, index);
       case JournalRecord.DurableStored _,
           JournalRecord.UnfilteredDurableStored _,
+          JournalRecord.PrefixDurableStored _,
           JournalRecord.SpillChanged _,
           JournalRecord.DurableDeleted _,
           JournalRecord.DurableTombstoneStored _,

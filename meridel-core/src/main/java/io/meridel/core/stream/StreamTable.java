@@ -6,6 +6,7 @@ import io.meridel.wire.WorkCounter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -205,9 +208,7 @@ public final class StreamTable {
 
   /** Restores the implied entries, except some that are delivered here. */
   public Frontier expandUndelivered(Frontier closed) {
-    return covers(stream -> stream.getDeliveryAppended() > 0 ? Long.MAX_VALUE : 0, closed)
-        ? closed
-        : expand(closed, stream -> stream.getDeliveryAppended() > 0);
+    return canExpand(closed) ? closed : expand(closed, stream -> stream.getDeliveryAppended() > 0);
   }
 
   /** Restores the implied entries, except some that are stable. */
@@ -222,6 +223,44 @@ public final class StreamTable {
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
     return closed.join(collectImplied(closed, Map.of(), pruned, (_, _) -> {}));
+  }
+
+  /** Returns whether this server knows all entries that {@code closed} implies. */
+  public boolean canExpand(Frontier closed) {
+    return covers(stream -> stream.getDeliveryAppended() > 0 ? Long.MAX_VALUE : 0, closed);
+  }
+
+  /**
+   * Returns what both causally closed frontiers imply, in time about linear in the streams that
+   * were opened after that. {@link #canExpand} must accept both.
+   */
+  public Frontier intersect(Frontier first, Frontier second) {
+    List<Map<Long, Long>> sides = List.of(new HashMap<>(), new HashMap<>());
+    TreeSet<Long> unvisited =
+        new TreeSet<>(Comparator.comparingLong(this::getGeneration).thenComparing(id -> id));
+    Set<Long> unsharedIds = new HashSet<>();
+    BiConsumer<Map<Long, Long>, Frontier> addEntries =
+        (side, entries) ->
+            entries.forEach(
+                (id, sequence) -> {
+                  if (sides.stream().noneMatch(any -> any.containsKey(id))) {
+                    unvisited.add(id);
+                    unsharedIds.add(id);
+                  } else if (!side.containsKey(id)) {
+                    unsharedIds.remove(id);
+                  }
+                  side.merge(id, sequence, Math::max);
+                });
+    addEntries.accept(sides.getFirst(), first);
+    addEntries.accept(sides.getLast(), second);
+    while (!unsharedIds.isEmpty()) {
+      long id = unvisited.removeLast();
+      unsharedIds.remove(id);
+      sides.stream()
+          .filter(side -> side.containsKey(id))
+          .forEach(side -> addEntries.accept(side, getOpening(id)));
+    }
+    return compactFully(Frontier.copyOf(sides.getFirst()).meet(Frontier.copyOf(sides.getLast())));
   }
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */

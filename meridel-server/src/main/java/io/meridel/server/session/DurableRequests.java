@@ -11,7 +11,6 @@ import io.meridel.wire.Frontier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -27,7 +26,8 @@ final class DurableRequests {
   private record Attached(
       Attachment attachment, DurableSubscriptions.Resumption resumption, List<String> filters) {
     Target getTarget() {
-      return new Target(resumption.identity(), DurableSubscriptions.hashFilters(filters));
+      return new Target(
+          resumption.identity(), DurableSubscriptions.hashFilters(filters), resumption.skipped());
     }
   }
 
@@ -65,8 +65,9 @@ final class DurableRequests {
         new Attachment() {
           @Override
           public void onAttached(Frontier cursor, boolean afterGap) {
-            listener.onAttached(
-                Objects.requireNonNull(attachedByName.get(name)).resumption(), cursor, afterGap);
+            var resumption = getSubscriptions().getResumption(name);
+            attachedByName.put(name, new Attached(this, resumption, request.filters()));
+            listener.onAttached(resumption, cursor, afterGap);
           }
 
           @Override

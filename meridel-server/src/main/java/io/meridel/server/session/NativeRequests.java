@@ -126,6 +126,7 @@ final class NativeRequests {
               ClientFrame.Subscribe request,
               DurableIdentity identity,
               long attachmentNumber,
+              Frontier skipped,
               boolean acknowledged) ->
           beginRequest(
               request.id(),
@@ -133,7 +134,7 @@ final class NativeRequests {
                   subscribe(
                       request,
                       new DurableSubscriptions.Resumption(
-                          identity, attachmentNumber, acknowledged)));
+                          identity, attachmentNumber, checkToken(skipped), acknowledged)));
       case ClientFrame.GetRetained request ->
           beginRequest(request.id(), () -> sendRetained(request));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
@@ -189,6 +190,7 @@ final class NativeRequests {
               String name,
               DurableIdentity identity,
               long filtersHash,
+              Frontier skipped,
               Frontier cursor) ->
           runQuery(
               id,
@@ -196,7 +198,7 @@ final class NativeRequests {
                   durables.acknowledge(
                       services.queries,
                       name,
-                      new DurableSubscriptions.Target(identity, filtersHash),
+                      new DurableSubscriptions.Target(identity, filtersHash, checkToken(skipped)),
                       checkToken(cursor)),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.FindDurable(long id, String name) ->
@@ -327,7 +329,8 @@ final class NativeRequests {
                                 id,
                                 attached.identity(),
                                 attached.attachmentNumber(),
-                                DurableSubscriptions.hashFilters(durableRequest.filters())));
+                                DurableSubscriptions.hashFilters(durableRequest.filters()),
+                                attached.skipped()));
                       }
                       subscription.open(
                           resumed ? start : new Subscription.Start.After(storedCursor), afterGap);

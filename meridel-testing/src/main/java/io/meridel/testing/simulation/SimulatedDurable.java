@@ -168,7 +168,7 @@ final class SimulatedDurable {
             name,
             CALLER,
             new DurableSubscriptions.Target(
-                identity, DurableSubscriptions.hashFilters(List.of("#"))),
+                identity, DurableSubscriptions.hashFilters(List.of("#")), Frontier.EMPTY),
             cursor,
             () -> {
               simulation.getCounters().increment("durable cursors confirmed");

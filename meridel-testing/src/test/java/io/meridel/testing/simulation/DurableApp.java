@@ -34,6 +34,8 @@ final class DurableApp {
   /** What refused or ended the last attachment. */
   @Nullable AdminException error;
 
+  boolean startedAfterGap;
+
   private final Simulation simulation;
   private final List<String> filters;
   private SimulatedServer server;
@@ -86,7 +88,10 @@ final class DurableApp {
   @Nullable Frontier resume(Frontier cursor, boolean acknowledged) {
     var repeated =
         new DurableSubscriptions.Resumption(
-            resumption.identity(), resumption.attachmentNumber(), acknowledged);
+            resumption.identity(),
+            resumption.attachmentNumber(),
+            resumption.skipped(),
+            acknowledged);
     return attach(
         new DurableSubscriptions.Request(
             new Subscription.Start.After(cursor), filters, false, cursor, repeated, false));
@@ -98,6 +103,8 @@ final class DurableApp {
         new DurableSubscriptions.Attachment() {
           @Override
           public void onAttached(Frontier cursor, boolean afterGap) {
+            resumption = getSubscriptions(server).getResumption(name);
+            startedAfterGap = afterGap;
             start.set(cursor);
           }
 
@@ -164,7 +171,8 @@ final class DurableApp {
             SimulatedDurable.CALLER,
             new DurableSubscriptions.Target(
                 resumption.identity(),
-                DurableSubscriptions.hashFilters(filters.stream().sorted().toList())),
+                DurableSubscriptions.hashFilters(filters.stream().sorted().toList()),
+                resumption.skipped()),
             cursor,
             () -> confirmed.set(true));
     simulation.waitUntil("the cursor is confirmed", SECOND, confirmed::get);

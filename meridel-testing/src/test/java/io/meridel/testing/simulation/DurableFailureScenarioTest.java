@@ -12,6 +12,7 @@ import io.meridel.core.admin.Operation;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
@@ -423,7 +424,7 @@ class DurableFailureScenarioTest {
             0,
             NAME,
             ended.id(),
-            first.getNode().getDelivered(),
+            List.of(new DurableRange(Frontier.EMPTY, first.getNode().getDelivered())),
             false,
             false,
             false,

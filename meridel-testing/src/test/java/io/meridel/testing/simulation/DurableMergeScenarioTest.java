@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,15 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DurableMergeScenarioTest {
   private static final String NAME = "board";
 
-  private Scenario scenario;
-  private Simulation simulation;
-  private SimulatedServer first;
-  private SimulatedServer second;
-
-  @BeforeEach
-  void startDefaultCluster() {
-    startCluster(Settings.createUniform(2, 2));
-  }
+  private final Scenario scenario = new Scenario(Settings.createUniform(2, 2));
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final SimulatedServer second = scenario.getServer("site2-1");
 
   @ParameterizedTest
   @CsvSource({"true, site1-1", "true, site2-1", "true, site2-2", "false, site2-1"})
@@ -57,7 +50,7 @@ class DurableMergeScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2", "site2-1", "site2-2"})
   void concurrentStartsSkipNoMessage(String readerName) {
-    List<SentMessage> beforeStarts = createOnBothSides(() -> {});
+    List<SentMessage> beforeStarts = createOnBothSides();
     DurableApp app =
         new DurableApp(simulation, scenario.getServer(readerName), NAME, DurableApp.SUBJECT);
 
@@ -67,31 +60,6 @@ class DurableMergeScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "backlogfix-1", message = "the messages after either start")
-  void concurrentStartsSkipNoMessageAfterBothLogsTurnedOver() {
-    // A site of five turns its logs over in a split, since each server has custody of only a part.
-    startCluster(Settings.createUniform(2, 5).limitBudget(4 << 20));
-    List<SentMessage> beforeStarts =
-        createOnBothSides(
-            () -> {
-              List<SimulatedClient> bulk =
-                  List.of(simulation.addClient(first), simulation.addClient(second));
-              for (int count = 0; count < 220; count++) {
-                bulk.forEach(client -> client.publish(1, 20_000));
-                scenario.runFor(SECOND / 40);
-              }
-            });
-    DurableApp app = new DurableApp(simulation, second, NAME, DurableApp.SUBJECT);
-
-    app.readAndAcknowledge(Integer.MAX_VALUE);
-
-    assertThat(app.received)
-        .as("the messages after either start")
-        .containsAll(DurableApp.listIds(beforeStarts));
-  }
-
-  @Test
-  @ExpectedFailure(bug = "backlogfix-4", message = "the message before the later start")
   void acknowledgementAfterTheLaterStartSkipsNoEarlierMessage() {
     Runnable heal = scenario.isolate(simulation.getSite(1));
     scenario.runFor(3 * SECOND);
@@ -113,7 +81,7 @@ class DurableMergeScenarioTest {
   }
 
   /** Returns one message of each side, which precedes only that side's start. */
-  private List<SentMessage> createOnBothSides(Runnable beforeHeal) {
+  private List<SentMessage> createOnBothSides() {
     Runnable heal = scenario.isolate(simulation.getSite(1));
     scenario.runFor(3 * SECOND);
     List<SentMessage> beforeStarts = List.of(publishMatch(first), publishMatch(second));
@@ -123,7 +91,6 @@ class DurableMergeScenarioTest {
               new DurableSubscriptions.Request(
                   new Subscription.Start.Latest(), List.of(DurableApp.SUBJECT), true));
     }
-    beforeHeal.run();
     heal.run();
     scenario.runFor(10 * SECOND);
     return beforeStarts;
@@ -144,13 +111,6 @@ class DurableMergeScenarioTest {
 
     track.readAndAcknowledge(Integer.MAX_VALUE);
     assertThat(track.received).isEqualTo(DurableApp.listIds(List.of(release)));
-  }
-
-  private void startCluster(Settings settings) {
-    scenario = new Scenario(settings);
-    simulation = scenario.simulation;
-    first = scenario.getServer("site1-1");
-    second = scenario.getServer("site2-1");
   }
 
   private SentMessage publishMatch(SimulatedServer server) {

@@ -114,6 +114,7 @@ class DurableRunbookScenarioTest {
               template.owner(),
               template.generation(),
               template.filters(),
+              template.skipped(),
               template.cursor(),
               template.origin(),
               0,

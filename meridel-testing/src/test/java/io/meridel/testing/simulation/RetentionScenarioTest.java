@@ -9,6 +9,7 @@ import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.core.retention.HistoryReaders;
 import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.SubscriptionFrame;
@@ -287,7 +288,15 @@ class RetentionScenarioTest {
         scenario.getServer("site1-2"),
         server,
         new SubscriptionFrame.CursorAnswer(
-            0, "billing", copyId, cursor, false, false, false, List.of(), List.of()));
+            0,
+            "billing",
+            copyId,
+            List.of(new DurableRange(Frontier.EMPTY, cursor)),
+            false,
+            false,
+            false,
+            List.of(),
+            List.of()));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);

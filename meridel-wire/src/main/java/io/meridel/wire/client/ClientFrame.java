@@ -181,13 +181,17 @@ public sealed interface ClientFrame {
   /**
    * Opens a durable subscription again, after {@link ServerFrame.DurableAttached}. The result is
    * {@code NOT_FOUND} if {@code identity} was deleted, and {@code CONFLICT} if a newer client is
-   * attached. From version 3 on.
+   * attached or the subscription needs messages of {@code skipped}. From version 3 on.
    *
    * @param acknowledged false if the request's {@code acknowledgedCursor} is only the app's start
    */
   @Tag(52)
   record ResumeDurable(
-      Subscribe request, DurableIdentity identity, long attachmentNumber, boolean acknowledged)
+      Subscribe request,
+      DurableIdentity identity,
+      long attachmentNumber,
+      Frontier skipped,
+      boolean acknowledged)
       implements ClientFrame {}
 
   /**
@@ -216,11 +220,17 @@ public sealed interface ClientFrame {
   /**
    * Joins {@code cursor} into the cursor of the durable subscription {@code identity}. {@code Done}
    * follows once that is durable, or {@code NOT_FOUND} if it was deleted, or {@code CONFLICT} if
-   * the server's subscription has other filters. From version 3 on.
+   * the server's subscription has other filters or needs messages of {@code skipped}. From version
+   * 3 on.
    */
   @Tag(53)
   record AcknowledgeDurable(
-      long id, String durableName, DurableIdentity identity, long filtersHash, Frontier cursor)
+      long id,
+      String durableName,
+      DurableIdentity identity,
+      long filtersHash,
+      Frontier skipped,
+      Frontier cursor)
       implements ClientFrame {}
 
   /**

@@ -128,9 +128,11 @@ public sealed interface ServerFrame {
    *
    * @param attachmentNumber is higher for a client that first attached later
    * @param filtersHash identifies the filters in {@link ClientFrame.AcknowledgeDurable}
+   * @param skipped the messages that the client's acknowledgements do not cover
    */
   @Tag(52)
-  record DurableAttached(long id, DurableIdentity identity, long attachmentNumber, long filtersHash)
+  record DurableAttached(
+      long id, DurableIdentity identity, long attachmentNumber, long filtersHash, Frontier skipped)
       implements ServerFrame, Reply {}
 
   /** Answers {@link ClientFrame.FindDurable}. */

@@ -1,7 +1,7 @@
 package io.meridel.wire.peer;
 
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.Frontier;
+import io.meridel.wire.DurableRange;
 import io.meridel.wire.Tag;
 import java.util.List;
 
@@ -18,7 +18,7 @@ public sealed interface SubscriptionFrame extends PeerFrame {
       implements SubscriptionFrame {}
 
   /**
-   * The copy {@code id} is {@code deleted}, or some copy has the acknowledged {@code cursor}.
+   * The copy {@code id} is {@code deleted}, or other copies have acknowledged {@code ranges}.
    *
    * @param stored whether the sender has a copy, and has synced the cursor of the query
    * @param complete whether the sender has a copy with all unacknowledged messages
@@ -30,7 +30,7 @@ public sealed interface SubscriptionFrame extends PeerFrame {
       long queryId,
       String name,
       long id,
-      Frontier cursor,
+      List<DurableRange> ranges,
       boolean deleted,
       boolean stored,
       boolean complete,

@@ -1,0 +1,180 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
+import static io.meridel.testing.simulation.DurableApp.listIds;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.meridel.core.Subscription;
+import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An acknowledgement covers no message that the start of its client has skipped. */
+class DurableStartScenarioTest {
+  private static final String NAME = "board";
+  private static final DurableSubscriptions.Request AT_LATEST =
+      new DurableSubscriptions.Request(
+          new Subscription.Start.Latest(), List.of(DurableApp.SUBJECT), false);
+
+  private final Scenario scenario = new Scenario(Settings.createUniform(2, 5).limitBudget(4 << 20));
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final SimulatedServer second = scenario.getServer("site2-1");
+  private final DurableApp early = createApp(first);
+  private final DurableApp late = createApp(second);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientWithTheLaterStartIsEndedAndThenGetsTheSkippedMessage(boolean hasConcurrentStarts) {
+    // Both starts cover this message, and its stream is stable at the heal.
+    publishMatch(first);
+    Runnable heal = splitSites();
+    List<SentMessage> skippedByEarly =
+        hasConcurrentStarts ? List.of(publishMatch(first)) : List.of();
+    early.attach(AT_LATEST);
+    SentMessage hold = publishMatch(second);
+    Frontier start = late.attach(AT_LATEST);
+    SentMessage release = publishMatch(second);
+    Frontier cursor = late.read(start, Integer.MAX_VALUE);
+    late.acknowledge(cursor);
+    healSplit(heal);
+
+    assertThat(late.error).hasMessageContaining("was created twice");
+    assertThatThrownBy(() -> late.acknowledge(cursor)).hasMessageContaining("was created twice");
+    assertThat(late.moveTo(first).resume(cursor)).isNull();
+    assertThat(late.error.getCode()).isEqualTo(ErrorCode.CONFLICT);
+    late.received.clear();
+    late.moveTo(second).readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(late.received)
+        .hasSize(2 + skippedByEarly.size())
+        .containsAll(listIds(skippedByEarly))
+        .containsSubsequence(listIds(List.of(hold, release)));
+    early.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(early.received).isEmpty();
+  }
+
+  @Test
+  void clientThatResumesAcrossASplitKeepsItsStart() {
+    publishMatch(first);
+    Runnable heal = splitSites();
+    Frontier start = early.attach(AT_LATEST);
+    early.moveTo(second).resume(start);
+    publishMatch(second);
+    Frontier cursor = early.read(start, Integer.MAX_VALUE);
+    early.moveTo(scenario.getServer("site2-2")).resume(cursor);
+    early.acknowledge(cursor);
+    healSplit(heal);
+
+    assertThat(early.error).isNull();
+    early.moveTo(first).readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(early.received).hasSize(1);
+  }
+
+  @Test
+  void cursorOfTheAppCoversEarlierMessages() {
+    Runnable heal = splitSites();
+    early.attach(AT_LATEST);
+    publishMatch(second);
+    Frontier cursor = second.getNode().getDelivered();
+    late.attach(
+        new DurableSubscriptions.Request(
+            new Subscription.Start.After(cursor), List.of(DurableApp.SUBJECT), false));
+    late.acknowledge(cursor);
+    healSplit(heal);
+
+    early.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(late.error).isNull();
+    assertThat(early.received).isEmpty();
+  }
+
+  @Test
+  void serverThatHasTrimmedTheEarlierStartRedirects() {
+    Runnable heal = splitSites();
+    early.attach(AT_LATEST);
+    SentMessage hold = publishMatch(second);
+    late.acknowledge(late.attach(AT_LATEST));
+    SentMessage release = publishMatch(second);
+    turnOverLogs(List.of(second));
+    healSplit(heal);
+
+    assertThat(late.attach()).isNull();
+    assertThat(late.error)
+        .hasMessageContaining("subscribe at one of")
+        .hasMessageContaining("site1-1");
+    late.moveTo(first).readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(late.received).isEqualTo(listIds(List.of(hold, release)));
+    scenario.runFor(2 * SECOND);
+    assertThat(late.moveTo(second).attach(AT_LATEST)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gapBetweenTrimmedStartsIsReportedAndKeepsTheBacklog(boolean restarts) {
+    Runnable heal = splitSites();
+    publishMatch(first);
+    SentMessage hold = publishMatch(second);
+    early.attach(AT_LATEST);
+    late.attach(AT_LATEST);
+    List<SentMessage> backlog = List.of(publishMatch(first), publishMatch(second));
+    turnOverLogs(List.of(first, second));
+    healSplit(heal);
+    if (restarts) {
+      second.kill();
+      second.start();
+      scenario.runFor(10 * SECOND);
+    }
+
+    for (DurableApp app : List.of(early, late)) {
+      assertThat(app.attach(AT_LATEST)).isNull();
+      assertThat(app.error.getCode()).isEqualTo(ErrorCode.CURSOR_TRIMMED);
+    }
+    late.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(late.startedAfterGap).isTrue();
+    assertThat(late.received)
+        .containsAll(listIds(backlog))
+        .doesNotContainAnyElementsOf(listIds(List.of(hold)));
+    scenario.runFor(3 * SECOND);
+    assertThat(early.attach(AT_LATEST)).isNotNull();
+    assertThat(early.startedAfterGap).isFalse();
+    assertThat(getSubscriptions(first).listCopies())
+        .allMatch(listing -> listing.copy().skipped().isEmpty());
+  }
+
+  private DurableApp createApp(SimulatedServer server) {
+    return DurableApp.createDetached(simulation, server, NAME, DurableApp.SUBJECT);
+  }
+
+  private Runnable splitSites() {
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    return heal;
+  }
+
+  private void healSplit(Runnable heal) {
+    heal.run();
+    scenario.runFor(10 * SECOND);
+  }
+
+  private void turnOverLogs(List<SimulatedServer> senders) {
+    List<SimulatedClient> clients = senders.stream().map(simulation::addClient).toList();
+    for (int count = 0; count < 220; count++) {
+      clients.forEach(client -> client.publish(1, 20_000));
+      scenario.runFor(SECOND / 40);
+    }
+  }
+
+  private SentMessage publishMatch(SimulatedServer server) {
+    SimulatedClient client = simulation.addClient(server);
+    client.observe(scenario.publishAndWait(simulation.addClient(server)), Frontier.EMPTY);
+    SentMessage message = scenario.publishAndWait(client);
+    scenario.runFor(SECOND);
+    return message;
+  }
+}
