@@ -30,6 +30,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,10 @@ public final class DurablePins implements HistoryPins {
   private final LinkedHashSet<String> uncountedNames = new LinkedHashSet<>();
 
   private final LogSpace space;
+
+  /** The clients for which no scan starts, since their session pins exceed the quota. */
+  private List<String> scanBlockers = List.of();
+
   private boolean counting;
   private boolean limitChanged;
   private long limitsCheckedAtMicros;
@@ -108,7 +113,10 @@ public final class DurablePins implements HistoryPins {
 
   @Override
   public List<String> listLimiting() {
-    return listLimitingNames().stream().map(DurablePins::formatPinName).toList();
+    return Stream.concat(
+            listLimitingNames().stream().map(DurablePins::formatPinName),
+            scanBlockers.stream().map(client -> "subscriber " + client))
+        .toList();
   }
 
   /** Returns some of the copies that need the record at {@link #getLimitIndex}. */
@@ -132,12 +140,21 @@ public final class DurablePins implements HistoryPins {
   /** Returns whether {@link #getLimitIndex} will rise without any acknowledgement. */
   public boolean isAdvancing() {
     return getFilteredIndex() < Math.min(dueIndex, unfilteredCursors.getLowestIndex())
-        && scanner.hasSpace();
+        && scanner.hasSpace()
+        && !isScanPaused();
   }
 
   /** Returns whether the scan is behind its distance from the head, and waits for no copy. */
   boolean isScanning() {
-    return getFilteredIndex() < dueIndex && scanner.getBlockingMember() == null;
+    return getFilteredIndex() < dueIndex && scanner.getBlockingMember() == null && !isScanPaused();
+  }
+
+  boolean isScanPaused() {
+    return !scanBlockers.isEmpty();
+  }
+
+  void setScanBlockers(List<String> clientNames) {
+    scanBlockers = clientNames;
   }
 
   public Frontier getFloor() {
@@ -177,7 +194,9 @@ public final class DurablePins implements HistoryPins {
   /** Returns the session pins to end next, if they keep more than {@code quotaBytes} in all. */
   List<DurableCopy> listSessionPinsOverQuota(long quotaBytes) {
     return filteredCopies.hasSessionPins()
-        ? store.listSessionPinsOverQuota(quotaBytes).stream().map(Member::getCopy).toList()
+        ? store.listSessionPinsOverQuota(quotaBytes, isScanPaused()).stream()
+            .map(Member::getCopy)
+            .toList()
         : List.of();
   }
 
@@ -374,7 +393,7 @@ public final class DurablePins implements HistoryPins {
     countSpilledBytes(limitListener);
     long endIndex = filteredCopies.hasOnlySessionPins() ? findSessionDueIndex() : dueIndex;
     scanLimitIndex = Math.max(scanLimitIndex, endIndex);
-    scanner.startJob(endIndex);
+    scanner.startJob(isScanPaused() ? 0 : endIndex);
   }
 
   /**

@@ -190,6 +190,14 @@ final class DurableReader implements Subscription {
    */
   private boolean openNextSource() {
     Member member = pins.findFilteredCopy(name);
+    if (!unreadable
+        && member == null
+        && SessionPins.isPinName(name)
+        && streams.implies(cursor, pins.getFloor())) {
+      // The pin has ended after its reader passed the floor.
+      journalReader = openJournalReader();
+      return true;
+    }
     if (unreadable || member == null || !store.isCompleteAfter(member, cursor)) {
       return false;
     }

@@ -10,6 +10,7 @@ import io.meridel.core.session.ReadPosition;
 import io.meridel.core.session.SessionHistory;
 import io.meridel.core.session.SessionKey;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.core.subscription.CursorLocator;
 import io.meridel.core.subscription.FilterTrie;
 import io.meridel.wire.ControlRecord.CursorOrigin;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class SessionPins implements SessionHistory {
   private long sweepStartedAtMicros;
   private long sweptIndex;
   private long heapBytes;
+  private long quotaCheckedAtMicros;
   private long spillBytesBeforeFull = -1;
 
   public SessionPins(
@@ -88,7 +91,7 @@ public final class SessionPins implements SessionHistory {
   }
 
   /** Must precede {@link DurablePins#tick}, so that no scan passes the record of a new filter. */
-  public void tick(boolean logFull) {
+  public void tick(boolean logFull, CursorLeases leases) {
     if (unsweptKeys.isEmpty()
         && (journal.getFirstIndex() != sweepFloorIndex
             || context.getAge(sweepStartedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS
@@ -102,7 +105,13 @@ public final class SessionPins implements SessionHistory {
     if (unsweptKeys.isEmpty()) {
       sweptIndex = sweepIndex;
     }
-    enforceQuota(logFull);
+    enforceQuota(logFull, leases);
+  }
+
+  /** Returns whether the pin {@code name} exists and has not been given up for the quota. */
+  public boolean isPinActive(String name) {
+    DurableCopy pin = pins.findCopyOrPin(name);
+    return pin != null && !pin.limitExceeded();
   }
 
   @Override
@@ -310,16 +319,36 @@ public final class SessionPins implements SessionHistory {
     return PIN_OVERHEAD_BYTES + filters.stream().mapToLong(FilterTrie::estimateBytes).sum();
   }
 
-  /** Backlog passes through the reserve of a full log, of which pins may take only one segment. */
-  private void enforceQuota(boolean logFull) {
+  /**
+   * Backlog passes through the reserve of a full log, of which pins may take only one segment. A
+   * pin whose client is reading it here stays, and stops the scan until that client reaches the
+   * history.
+   */
+  private void enforceQuota(boolean logFull, CursorLeases leases) {
     if (!logFull || spillBytesBeforeFull < 0) {
       spillBytesBeforeFull = context.getLog().getSpillFiles().getTotalBytes();
     }
+    boolean scanPaused = pins.isScanPaused();
+    if (scanPaused && context.getAge(quotaCheckedAtMicros) < Timing.RETRY_INTERVAL_MICROS) {
+      return;
+    }
+    quotaCheckedAtMicros = context.getNow();
     long quotaBytes =
         Math.min(
             context.getLog().getBudgetBytes() / BUDGET_DIVISOR,
             spillBytesBeforeFull + context.getLog().getNominalSegmentBytes());
-    for (DurableCopy pin : pins.listSessionPinsOverQuota(quotaBytes)) {
+    List<DurableCopy> excessPins = pins.listSessionPinsOverQuota(quotaBytes);
+    Map<String, String> clientsByPin =
+        excessPins.isEmpty() ? Map.of() : leases.findSpillReaders(pins.getFloor());
+    pins.setScanBlockers(
+        excessPins.stream()
+            .map(pin -> clientsByPin.get(pin.name()))
+            .filter(Objects::nonNull)
+            .toList());
+    for (DurableCopy pin : excessPins) {
+      if (clientsByPin.containsKey(pin.name())) {
+        continue;
+      }
       journal.append(pins.putCopy(pin.withLimit(0, true)));
       context.logWarning(
           "the unacknowledged messages of persistent sessions exceed "

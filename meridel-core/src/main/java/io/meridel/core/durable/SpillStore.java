@@ -219,11 +219,12 @@ final class SpillStore {
 
   /**
    * Returns the session pins that need the oldest match of the largest filter, if the filters that
-   * sessions keep exceed {@code quotaBytes} or half of the index.
+   * sessions keep exceed {@code quotaBytes} or half of the index. Unless {@code forced}, that is
+   * checked only after a change of the index.
    */
-  List<Member> listSessionPinsOverQuota(long quotaBytes) {
+  List<Member> listSessionPinsOverQuota(long quotaBytes, boolean forced) {
     boolean indexOverQuota = indexEntryCount > MAX_INDEX_ENTRIES / 2;
-    if (!indexChanged || (files.getTotalBytes() <= quotaBytes && !indexOverQuota)) {
+    if (!(indexChanged || forced) || (files.getTotalBytes() <= quotaBytes && !indexOverQuota)) {
       return List.of();
     }
     indexChanged = false;

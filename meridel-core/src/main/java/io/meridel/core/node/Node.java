@@ -7,6 +7,7 @@ import io.meridel.core.admin.Administration;
 import io.meridel.core.group.Groups;
 import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.session.SessionStore;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -153,8 +154,8 @@ public interface Node {
             cursor -> openSubscription(new Subscription.Start.After(cursor), withViews));
   }
 
-  /** See {@link io.meridel.core.subscription.CursorLeases#renewLease}. */
-  void renewCursorLease(String key, String clientName, boolean persistent, Frontier cursor);
+  /** See {@link CursorLeases#renewLease}. */
+  void renewCursorLease(String key, CursorLeases.Client client, Frontier cursor);
 
   void releaseCursorLease(String key);
 

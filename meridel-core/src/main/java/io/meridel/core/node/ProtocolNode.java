@@ -18,6 +18,7 @@ import io.meridel.core.session.SessionStore;
 import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
@@ -302,8 +303,8 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public void renewCursorLease(String key, String clientName, boolean persistent, Frontier cursor) {
-    parts.subscriptions.getCursorLeases().renewLease(key, clientName, persistent, cursor);
+  public void renewCursorLease(String key, CursorLeases.Client client, Frontier cursor) {
+    parts.subscriptions.getCursorLeases().renewLease(key, client, cursor);
   }
 
   @Override

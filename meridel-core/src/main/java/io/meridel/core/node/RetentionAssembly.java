@@ -23,6 +23,7 @@ import io.meridel.core.retention.HistoryTrimmer;
 import io.meridel.core.retention.ReaderPin;
 import io.meridel.core.retention.Reclaimer;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.core.subscription.CursorLocator;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
@@ -178,13 +179,14 @@ public final class RetentionAssembly {
   }
 
   public void tick() {
-    sessionPins.tick(parts.budget.isFull());
+    CursorLeases cursorLeases = parts.subscriptions.getCursorLeases();
+    sessionPins.tick(parts.budget.isFull(), cursorLeases);
     parts.budget.setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
-    if (!parts.budget.canPublishState()) {
-      parts.subscriptions.getCursorLeases().releasePersistentLeases();
-    }
+    cursorLeases.updateSessionLeases(!parts.budget.canPublishState(), sessionPins::isPinActive);
     parts.leases.tick();
+    parts.sessions.setDeliveryBlocked(
+        !parts.budget.canPublishState() || parts.leases.isPausingBacklog());
     readerPin.tick(reclaimer.getMissingBytes());
     long pinIndex =
         Math.max(

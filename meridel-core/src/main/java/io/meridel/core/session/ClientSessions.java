@@ -31,6 +31,7 @@ public final class ClientSessions implements SessionStore {
   private final SessionWriter writer;
   private final WitnessSets witnessSets;
   private final QuorumRounds rounds;
+  private final QuorumRounds deliveryRounds;
   private final WitnessSelector witnessSelector;
   private final QuorumSuccession succession;
   private final AbsentSites absentSites;
@@ -53,6 +54,7 @@ public final class ClientSessions implements SessionStore {
   private long rosterDigest;
   private byte @Nullable [] unwrittenReport;
   private boolean reportInFlight;
+  private boolean deliveryBlocked;
 
   public ClientSessions(Context context, Roster roster, SessionEnvironment environment) {
     this.context = context;
@@ -61,7 +63,8 @@ public final class ClientSessions implements SessionStore {
     table = new SessionTable(context, roster, environment::getBudgetBytes);
     writer = new SessionWriter(context, environment);
     witnessSets = new WitnessSets(roster);
-    rounds = new QuorumRounds(context, environment, witnessSets);
+    rounds = new QuorumRounds(context, environment, witnessSets, () -> false);
+    deliveryRounds = new QuorumRounds(context, environment, witnessSets, () -> deliveryBlocked);
     witnessSelector = new WitnessSelector(context, environment, witnessSets, rounds, writer);
     succession =
         new QuorumSuccession(
@@ -80,6 +83,7 @@ public final class ClientSessions implements SessionStore {
             table,
             writer,
             rounds,
+            deliveryRounds,
             witnessSelector,
             mergeBarrier,
             presence,
@@ -111,6 +115,11 @@ public final class ClientSessions implements SessionStore {
 
   public void setHistory(SessionHistory history) {
     this.history = history;
+  }
+
+  /** Sets whether this server's deliveries may be waiting for one of its subscribers. */
+  public void setDeliveryBlocked(boolean blocked) {
+    deliveryBlocked = blocked;
   }
 
   @Override
@@ -270,6 +279,7 @@ public final class ClientSessions implements SessionStore {
           .forEach(state -> table.apply(table.interrupt(state)));
     }
     rounds.tick();
+    deliveryRounds.tick();
     holderQueries.tick();
     coverage.tick();
     leases.tick();
@@ -297,6 +307,7 @@ public final class ClientSessions implements SessionStore {
 
   public void runCycle() {
     rounds.runCycle();
+    deliveryRounds.runCycle();
     writer.flush();
   }
 

@@ -31,6 +31,7 @@ final class LocalLeases {
   private final SessionTable table;
   private final SessionWriter writer;
   private final QuorumRounds rounds;
+  private final QuorumRounds deliveryRounds;
   private final WitnessSelector witnesses;
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
@@ -62,6 +63,7 @@ final class LocalLeases {
       SessionTable table,
       SessionWriter writer,
       QuorumRounds rounds,
+      QuorumRounds deliveryRounds,
       WitnessSelector witnesses,
       MergeBarrier mergeBarrier,
       ClientPresence presence,
@@ -75,6 +77,7 @@ final class LocalLeases {
     this.table = table;
     this.writer = writer;
     this.rounds = rounds;
+    this.deliveryRounds = deliveryRounds;
     this.witnesses = witnesses;
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
@@ -436,12 +439,21 @@ final class LocalLeases {
 
     @Override
     public void confirmOwnership(Frontier token, Runnable action) {
+      confirmWith(rounds, token, action);
+    }
+
+    @Override
+    public void confirmDeliveries(Runnable action) {
+      confirmWith(deliveryRounds, Frontier.EMPTY, action);
+    }
+
+    private void confirmWith(QuorumRounds source, Frontier token, Runnable action) {
       if (fenced) {
         listener.onSuperseded();
         return;
       }
       unconfirmedCount++;
-      rounds.confirm(
+      source.confirm(
           quorums,
           token,
           () -> fenced,

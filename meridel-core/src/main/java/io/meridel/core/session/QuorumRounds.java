@@ -82,11 +82,18 @@ final class QuorumRounds {
   private final Context context;
   private final SessionEnvironment environment;
   private final WitnessSets sets;
+  private final BooleanSupplier skipsAnswers;
   private final Map<Quorum, Pipeline> pipelines = new LinkedHashMap<>();
   private final Set<Quorum> busyQuorums = new LinkedHashSet<>();
   private long purgedAtMicros;
 
-  QuorumRounds(Context context, SessionEnvironment environment, WitnessSets sets) {
+  /** While {@code skipsAnswers} holds, a round does not wait for the delivery of its answers. */
+  QuorumRounds(
+      Context context,
+      SessionEnvironment environment,
+      WitnessSets sets,
+      BooleanSupplier skipsAnswers) {
+    this.skipsAnswers = skipsAnswers;
     this.context = context;
     this.environment = environment;
     this.sets = sets;
@@ -187,7 +194,8 @@ final class QuorumRounds {
     round.answers.forEach(
         (server, frontier) -> {
           if (!round.confirmedServers.contains(server)
-              && environment.hasDurablyDelivered(frontier)) {
+              && ((server != context.getSelfId() && skipsAnswers.getAsBoolean())
+                  || environment.hasDurablyDelivered(frontier))) {
             round.confirmedServers.add(server);
           }
         });

@@ -25,6 +25,13 @@ public interface SessionLease {
   void confirmOwnership(Frontier token, Runnable action);
 
   /**
+   * Like {@link #confirmOwnership} with no token, for a message to the client. While this server
+   * waits for a subscriber, it does not first catch up with the witness, and so can miss a later
+   * claim. The witness still has the message before any claim that follows its receipt.
+   */
+  void confirmDeliveries(Runnable action);
+
+  /**
    * Thread-safe. Returns whether {@link #confirmCurrent} would not wait, at a time of the caller's
    * clock.
    */

@@ -2,7 +2,6 @@ package io.meridel.server.mqtt;
 
 import io.meridel.server.mqtt.ExchangeWindow.Exchange;
 import io.meridel.server.mqtt.StoredSession.Stage;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageId;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageType;
@@ -330,7 +329,7 @@ final class OutboundFlow {
     if (qos == 2) {
       recorder.runAfterNextWrite(markReady);
     } else if (!next.ready) {
-      recorder.runWhenConfirmed(Frontier.EMPTY, markReady);
+      recorder.runWhenDeliveriesConfirmed(markReady);
     }
     return true;
   }

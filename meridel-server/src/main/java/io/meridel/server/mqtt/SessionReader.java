@@ -95,6 +95,8 @@ final class SessionReader implements Subscriber.Sink {
   /** Whether the session is or was stored. */
   private boolean mayHavePin;
 
+  private volatile String pinName = "";
+  private volatile boolean requiresRecords;
   private boolean failed;
   private boolean closed;
   private int awaitedPositionCount;
@@ -139,6 +141,7 @@ final class SessionReader implements Subscriber.Sink {
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
     mayHavePin = true;
     subscriptions = storedSubscriptions;
+    requiresRecords = recorder.isPersistent() && subscriptions.hasQos2();
     positionGeneration = stored.positionGeneration();
     start =
         switch (stored.position().origin()) {
@@ -242,6 +245,7 @@ final class SessionReader implements Subscriber.Sink {
       resolveStart(changed.markUnstarted(subscriptions));
     }
     subscriptions = changed;
+    requiresRecords = recorder.isPersistent() && changed.hasQos2();
     changed.retainStarts(captureRemovedFilters().filters());
     resolveLatest();
     losses.setAcknowledgementRequired(changed.hasQosAboveZero());
@@ -416,8 +420,13 @@ final class SessionReader implements Subscriber.Sink {
   }
 
   @Override
-  public boolean isPersistent() {
-    return recorder.isPersistent();
+  public boolean requiresRecords() {
+    return requiresRecords;
+  }
+
+  @Override
+  public String getPinName() {
+    return pinName;
   }
 
   @Override
@@ -749,8 +758,7 @@ final class SessionReader implements Subscriber.Sink {
 
   private void openSubscriber(Start position, List<SubjectFilter> filters) {
     // The pin of an earlier position may lack matches of the present filters.
-    String pinName =
-        mayHavePin && !positionRequested ? SessionPins.formatName(recorder.getKey()) : "";
+    pinName = mayHavePin && !positionRequested ? SessionPins.formatName(recorder.getKey()) : "";
     subscriber = Subscriber.openPinned(services, executor, pinName, position, filters, this);
     suspended = false;
   }

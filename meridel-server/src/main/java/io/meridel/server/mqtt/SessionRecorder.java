@@ -54,10 +54,9 @@ final class SessionRecorder {
   /** Whether an action of {@code waitingActions} needs a write as soon as possible. */
   private boolean writeRequested;
 
-  private List<Runnable> unconfirmedActions = new ArrayList<>();
-  private Frontier unconfirmedToken = Frontier.EMPTY;
+  private final ConfirmationQueue ownershipQueue = new ConfirmationQueue(false);
+  private final ConfirmationQueue deliveryQueue = new ConfirmationQueue(true);
   private Frontier confirmedFrontier = Frontier.EMPTY;
-  private boolean confirming;
   private volatile Frontier grantedFrontier = Frontier.EMPTY;
 
   /** Once set, no action runs, and only the last write is made. */
@@ -154,16 +153,12 @@ final class SessionRecorder {
    * round trip to a witness and no write. Actions run in order, and never after a refused write.
    */
   void runWhenConfirmed(Frontier token, Runnable action) {
-    if (!isPersistent()) {
-      action.run();
-    } else if (!writeRefused) {
-      unconfirmedActions.add(action);
-      unconfirmedToken = unconfirmedToken.join(token);
-      if (!confirming) {
-        confirming = true;
-        Tasks.post(executor, this::requestConfirmation);
-      }
-    }
+    ownershipQueue.addAction(token, action);
+  }
+
+  /** The same for a message to the client. See {@link SessionLease#confirmDeliveries}. */
+  void runWhenDeliveriesConfirmed(Runnable action) {
+    deliveryQueue.addAction(Frontier.EMPTY, action);
   }
 
   /** Returns whether {@link #runWhenCurrent} can be skipped. */
@@ -176,7 +171,7 @@ final class SessionRecorder {
     callLease(target -> target.confirmCurrent(() -> Tasks.post(executor, action)));
   }
 
-  /** Returns whether an earlier {@link #runWhenConfirmed} is known to have covered a message. */
+  /** Returns whether an earlier confirmation is known to have covered a message. */
   boolean isConfirmed(long stream, long sequence) {
     return confirmedFrontier.get(stream) >= sequence;
   }
@@ -248,31 +243,6 @@ final class SessionRecorder {
     }
   }
 
-  private void requestConfirmation() {
-    List<Runnable> actions = unconfirmedActions;
-    unconfirmedActions = new ArrayList<>();
-    Frontier token = unconfirmedToken;
-    unconfirmedToken = Frontier.EMPTY;
-    callLease(
-        target -> {
-          Frontier delivered = loop.getNode().getDelivered();
-          target.confirmOwnership(
-              token, () -> Tasks.post(executor, () -> completeConfirmation(delivered, actions)));
-        });
-  }
-
-  private void completeConfirmation(Frontier delivered, List<Runnable> actions) {
-    if (writeRefused) {
-      return;
-    }
-    confirmedFrontier = delivered;
-    actions.forEach(Runnable::run);
-    confirming = !unconfirmedActions.isEmpty();
-    if (confirming) {
-      requestConfirmation();
-    }
-  }
-
   /**
    * The refused content may have the only copy of new filters, so no last write follows. The next
    * connection resumes the stored state as after a crash.
@@ -285,7 +255,8 @@ final class SessionRecorder {
   private void handleRefusedWrite(MqttException cause) {
     writeRefused = true;
     waitingActions.clear();
-    unconfirmedActions.clear();
+    ownershipQueue.unconfirmedActions.clear();
+    deliveryQueue.unconfirmedActions.clear();
     if (onFinished == null) {
       listener.onLeaseLost(cause);
     } else if (isPersistent()) {
@@ -306,6 +277,61 @@ final class SessionRecorder {
   private static MqttException createTakeoverError() {
     return new MqttException(
         Disconnect.SESSION_TAKEN_OVER, "another connection has this client identifier");
+  }
+
+  /** One confirmation is in flight, and the next covers all actions that were added meanwhile. */
+  private final class ConfirmationQueue {
+    private final boolean forDeliveries;
+    private List<Runnable> unconfirmedActions = new ArrayList<>();
+    private Frontier unconfirmedToken = Frontier.EMPTY;
+    private boolean confirming;
+
+    ConfirmationQueue(boolean forDeliveries) {
+      this.forDeliveries = forDeliveries;
+    }
+
+    void addAction(Frontier token, Runnable action) {
+      if (!isPersistent()) {
+        action.run();
+      } else if (!writeRefused) {
+        unconfirmedActions.add(action);
+        unconfirmedToken = unconfirmedToken.join(token);
+        if (!confirming) {
+          confirming = true;
+          Tasks.post(executor, this::requestConfirmation);
+        }
+      }
+    }
+
+    private void requestConfirmation() {
+      List<Runnable> actions = unconfirmedActions;
+      unconfirmedActions = new ArrayList<>();
+      Frontier token = unconfirmedToken;
+      unconfirmedToken = Frontier.EMPTY;
+      callLease(
+          target -> {
+            Frontier delivered = loop.getNode().getDelivered();
+            Runnable onConfirmed =
+                () -> Tasks.post(executor, () -> completeConfirmation(delivered, actions));
+            if (forDeliveries) {
+              target.confirmDeliveries(onConfirmed);
+            } else {
+              target.confirmOwnership(token, onConfirmed);
+            }
+          });
+    }
+
+    private void completeConfirmation(Frontier delivered, List<Runnable> actions) {
+      if (writeRefused) {
+        return;
+      }
+      confirmedFrontier = delivered;
+      actions.forEach(Runnable::run);
+      confirming = !unconfirmedActions.isEmpty();
+      if (confirming) {
+        requestConfirmation();
+      }
+    }
   }
 
   private final class EventForwarder implements SessionLease.Listener {

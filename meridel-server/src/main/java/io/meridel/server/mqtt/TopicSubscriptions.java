@@ -157,6 +157,10 @@ final class TopicSubscriptions {
     return entries.values().stream().anyMatch(entry -> entry.qos > 0);
   }
 
+  boolean hasQos2() {
+    return entries.values().stream().anyMatch(entry -> entry.qos == 2);
+  }
+
   List<SubjectFilter> getFilters() {
     return entries.values().stream().map(Entry::filter).toList();
   }

@@ -1,6 +1,7 @@
 package io.meridel.server.session;
 
 import io.meridel.core.node.Node;
+import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.Frontier;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +70,11 @@ public final class CursorLease {
   /** Runs on the node's thread. */
   void renewAtNode(Node node, Frontier cursor) {
     acquired = true;
-    node.renewCursorLease(key, client.describeClient(), client.isPersistent(), cursor);
+    node.renewCursorLease(
+        key,
+        new CursorLeases.Client(
+            client.describeClient(), client.getPinName(), client.requiresRecords()),
+        cursor);
   }
 
   private void scheduleRenewal() {

@@ -72,8 +72,13 @@ public final class Subscriber {
     String describeClient();
 
     /** Returns whether its deliveries wait for writes of a persistent session. Thread-safe. */
-    default boolean isPersistent() {
+    default boolean requiresRecords() {
       return false;
+    }
+
+    /** Names the spill files of its session, or returns an empty string. Thread-safe. */
+    default String getPinName() {
+      return "";
     }
 
     /** Returns for how long a client that must send pings has sent nothing. Thread-safe. */

@@ -24,8 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.eclipse.paho.client.mqttv3.IMqttDeliveryToken;
+import org.eclipse.paho.client.mqttv3.IMqttToken;
 import org.eclipse.paho.client.mqttv3.MqttAsyncClient;
+import org.eclipse.paho.client.mqttv3.MqttCallback;
 import org.eclipse.paho.client.mqttv3.MqttConnectOptions;
+import org.eclipse.paho.client.mqttv3.MqttMessage;
 import org.eclipse.paho.client.mqttv3.persist.MemoryPersistence;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -96,22 +100,55 @@ class SlowReaderTest {
     }
   }
 
-  /** Its server must not wait for it, since the session cannot read while that server is behind. */
+  /** The session reads while its server is behind, and can neither write nor catch up. */
+  @ParameterizedTest
+  @CsvSource({"0, 50", "1, 200"})
+  void persistentSessionThatOtherServersOutrunMissesNothing(int qos, long delayMillis)
+      throws Exception {
+    outrunSession(qos, delayMillis);
+  }
+
+  /** A QoS 2 message needs a write of the session, which a full server cannot make. */
   @Test
-  @ExpectedFailure(bug = "K7", message = "(?s).*messages of the persistent session.*")
-  void persistentSessionThatOtherServersOutrunMissesNothing() throws Exception {
+  @ExpectedFailure(bug = "K7", message = "(?s).*received messages.*")
+  void qos2SessionThatOtherServersOutrunMissesNothing() throws Exception {
+    outrunSession(2, 200);
+  }
+
+  /** Its matches reach the quota after the floor has passed its cursor. */
+  @Test
+  void sessionThatReadsItsSpillFilesKeepsThemBeyondTheQuota() throws Exception {
     LocalCluster cluster =
         harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
-    delayNanos = Duration.ofMillis(200).toNanos();
     MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-2"));
-    try (AutoCloseable _ = subscribeMqtt(cluster, "#", 1, true, 0)) {
-      publishRemainder(publisher, 0);
-      delayNanos = 0;
+    subscribeMqtt(cluster, "bulk/#", 1, true, 0).close();
+    int storedCount = publishUntilRefused(publisher, 0, 1_500);
+    byte[] payload = new byte[256 << 10];
+    Random random = new Random(1);
+    for (int count = 0; count < 4 * 96; count++) {
+      random.nextBytes(payload);
+      assertThat(publisher.publish("other", payload)).succeedsWithin(TIMEOUT);
+    }
 
-      waitUntil(
-          "the session has all messages or has ended",
-          () -> !isConnected.getAsBoolean() || receivedCount.get() == MESSAGE_COUNT);
-      assertThat(receivedCount).as("messages of the persistent session").hasValue(MESSAGE_COUNT);
+    delayNanos = Duration.ofMillis(200).toNanos();
+    try (AutoCloseable _ = subscribeMqtt(cluster, "bulk/#", 1, true, 0)) {
+      storedCount = publishUntilRefused(publisher, storedCount);
+      Thread.sleep(Duration.ofSeconds(5));
+      readRemainder(publisher, storedCount);
+    }
+  }
+
+  private void outrunSession(int qos, long delayMillis) throws Exception {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    delayNanos = Duration.ofMillis(delayMillis).toNanos();
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-2"));
+    try (AutoCloseable _ = subscribeMqtt(cluster, "#", qos, true, 0)) {
+      int storedCount = publishUntilRefused(publisher, 0);
+      if (isConnected.getAsBoolean() && qos < 2) {
+        Thread.sleep(SLOW_DURATION);
+      }
+      readRemainder(publisher, publishUntilRefused(publisher, storedCount));
     }
   }
 
@@ -137,14 +174,18 @@ class SlowReaderTest {
                 == MESSAGE_COUNT);
   }
 
-  /** Returns the number of messages that are stored afterwards. */
   private static int publishUntilRefused(MeridelClient publisher, int firstIndex) {
+    return publishUntilRefused(publisher, firstIndex, MESSAGE_COUNT);
+  }
+
+  /** Returns the number of messages that are stored afterwards. */
+  private static int publishUntilRefused(MeridelClient publisher, int firstIndex, int endIndex) {
     publisher.resumePublishing();
     Random random = new Random(firstIndex);
     int storedCount = firstIndex;
-    while (storedCount < MESSAGE_COUNT) {
+    while (storedCount < endIndex) {
       List<CompletableFuture<PublishOutcome>> outcomes = new ArrayList<>();
-      for (int index = storedCount; index < Math.min(storedCount + 256, MESSAGE_COUNT); index++) {
+      for (int index = storedCount; index < Math.min(storedCount + 256, endIndex); index++) {
         byte[] payload = new byte[PAYLOAD_BYTES];
         random.nextBytes(payload);
         outcomes.add(publisher.publish("bulk/1", ByteBuffer.wrap(payload).putInt(index).array()));
@@ -187,11 +228,25 @@ class SlowReaderTest {
     MqttConnectOptions options = new MqttConnectOptions();
     options.setKeepAliveInterval(keepAliveSeconds);
     options.setCleanSession(!persistent);
-    client.connect(options).waitForCompletion();
+    client.setCallback(
+        new MqttCallback() {
+          @Override
+          public void messageArrived(String topic, MqttMessage message) {
+            processPayload(message.getPayload());
+          }
+
+          @Override
+          public void connectionLost(Throwable cause) {}
+
+          @Override
+          public void deliveryComplete(IMqttDeliveryToken token) {}
+        });
+    IMqttToken connected = client.connect(options);
+    connected.waitForCompletion();
     isConnected = client::isConnected;
-    client
-        .subscribe(filter, qos, (_, message) -> processPayload(message.getPayload()))
-        .waitForCompletion();
+    if (!connected.getSessionPresent()) {
+      client.subscribe(filter, qos).waitForCompletion();
+    }
     return () -> {
       client.disconnectForcibly(1, 1);
       client.close();
