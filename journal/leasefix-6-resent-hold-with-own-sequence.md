@@ -6,9 +6,12 @@
 
 **Cause.** Only an unnamed resend lost its retain marker, and a new connection takes such a message for named until it has found the name's marker.
 
-**Fix.** A receipt shows that the first copy was unnamed, so such a resend is treated alike.
+**Fix.** A session stores the names that have stopped counting, so its next connection treats their messages as unnamed from the start.
 
-**Open.** A QoS 1 message that was stored under the name, or broke its numbering, has no receipt. If it is resent after that, it counts as new, as in 0.2.0. Receipts for named messages should end that; we did not try them.
+A QoS 1 message that was stored under the name, or broke its numbering, had no receipt, so its resend counted as new and replaced its successors. It now gets one before its first copy, like an unnamed message.
 
-**Test.** `RetainedResendTest.resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message` fails without the fix.
-`QosOrderTest.resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor` is expected to fail.
+**Cost.** In a persistent session, each retained QoS 1 message under such a name waits for the previous one, a query and a write. A name that the client asks for has none of that. 16 bytes in the session for each name that has stopped counting, up to 256.
+
+**Limit.** If another client breaks the numbering between a hold and its resend, the resend keeps its retain marker. It leaves the values that follow its first copy, and stands beside them.
+
+**Test.** `RetainedResendTest.resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message` and `QosOrderTest.resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor` fail without the fixes.

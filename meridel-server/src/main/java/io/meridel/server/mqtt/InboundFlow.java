@@ -165,13 +165,8 @@ final class InboundFlow implements PublishSession.Listener {
             : inferredResend ? Kind.INFERRED : selectKind(message, qos2);
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
-    // An inferred name has receipts only once it has stopped counting.
     Integer successorId =
-        packet != null
-                && firstToken != null
-                && !qos2
-                && (kind == Kind.UNNAMED
-                    || (kind == Kind.INFERRED && retainedReceipts.hasChecksum(packet.packetId())))
+        packet != null && firstToken != null && !qos2 && kind == Kind.UNNAMED
             ? retainedReceipts.findQos2Successor(packet.packetId())
             : null;
     if (packet != null && successorId != null && demotedResends.tryAdd(message, successorId)) {
@@ -261,13 +256,15 @@ final class InboundFlow implements PublishSession.Listener {
     return new StoredSession.Names(
         Stream.ofNullable(requestedName).toList(),
         inferredMessages.capture(),
-        receipts.captureInferred());
+        receipts.captureInferred(),
+        List.copyOf(unnumberedNames));
   }
 
   void restoreNames(StoredSession.Names names) {
     names.requested().forEach(name -> requestedName = name);
     inferredMessages.restore(names.inferred());
     receipts.restoreInferred(names.unstored());
+    unnumberedNames.addAll(names.unnumbered());
   }
 
   /** Returns whether this session sent the message that {@code stream} has under {@code id}. */
@@ -626,7 +623,7 @@ final class InboundFlow implements PublishSession.Listener {
   private void publishWaitingRuns() {
     while (!waitingRuns.isEmpty() && waitingRuns.getFirst().blockCount == 0) {
       InboundRun run = waitingRuns.getFirst();
-      if (run.needsFirstToken && !run.isNamed()) {
+      if (run.needsFirstToken && (!run.isNamed() || run.isInferredAtQos1())) {
         if (publishedRuns.isEmpty()) {
           fixFirstToken(run);
         }

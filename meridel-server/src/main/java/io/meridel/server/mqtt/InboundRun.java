@@ -82,6 +82,12 @@ final class InboundRun {
     return kind == Kind.NAMED || kind == Kind.INFERRED;
   }
 
+  /** Such a run's resend is stored again if its name has stopped counting by then. */
+  boolean isInferredAtQos1() {
+    PendingAck own = kind == Kind.INFERRED ? findOwnAck() : null;
+    return own != null && own.packet().qos() == 1;
+  }
+
   /** Returns the acknowledgement of a named run's one message, or null at QoS 0. */
   @Nullable PendingAck findOwnAck() {
     return !acks.isEmpty() && acks.getFirst().receipt().id.equals(first) ? acks.getFirst() : null;

@@ -111,10 +111,6 @@ final class RetainedReceipts {
     return null;
   }
 
-  boolean hasChecksum(int packetId) {
-    return stored.containsKey(packetId);
-  }
-
   /** Notes a QoS 2 resend. A client keeps the order, so it resends no earlier packet after that. */
   void markResent(int packetId) {
     while (restoredIds.contains(packetId)) {

@@ -43,7 +43,7 @@ record StoredSession(
             prefix.receipts,
             prefix.dependencies,
             new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY),
-            new Names(List.of(), List.of(), List.of()),
+            new Names(List.of(), List.of(), List.of(), List.of()),
             0,
             prefix.window.subscriptionChanged ? RemovedFilters.UNKNOWN : RemovedFilters.NONE);
   }
@@ -143,9 +143,10 @@ record StoredSession(
    *
    * @param requested the last name that the client has asked for, if any
    * @param unstored the QoS 2 packets that may have a copy under an inferred name
+   * @param unnumbered the inferred names that have broken the numbering
    */
   record Names(
-      List<ProducerId> requested, List<InferredMessages.Range> inferred, List<Receipt> unstored) {}
+      List<ProducerId> requested, List<InferredMessages.Range> inferred, List<Receipt> unstored, List<ProducerId> unnumbered) {}
 
   /** Consecutive packet identifiers, which may wrap around. */
   record PacketIdRange(int first, int count) {

@@ -253,7 +253,6 @@ class QosOrderTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "leasefix-6", message = "values after the resend")
   void resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor() throws IOException {
     MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
     publishNumberedHold(false);
