@@ -19,9 +19,17 @@ The floor passes no subscriber that has made progress in the last 30 s or waits 
   sends that were already in a stream got no outcome.
 - A filtered durable subscription takes no part, since its spill files keep less.
 
-**Open:** a persistent MQTT session delivers only after its server has caught up with a witness. With the lease, sends at other servers filled the log, the session
-stopped, and after 30 s it was trimmed all the same. Its lease now ends when the log takes no more session records, and its spill files and their quota take over. To keep it
-whole, every server of the cluster would have to refuse sends for one MQTT client. That was not tried.
+### Persistent MQTT sessions
+
+Such a session delivered only after its server had caught up with a witness. With the lease, sends at other servers filled the log, the session stopped, and after 30 s it was trimmed all the same.
+
+- A message to the client needs only the witness's answer: the witness then has it before any claim that follows its receipt. Delivering that answer only ends a superseded connection sooner. So while the log takes
+  no records or backlog waits for a subscriber, these confirmations skip it (`SessionLease.confirmDeliveries`). Writes and acknowledgements never do.
+- In a full log the lease yields to the session's spill files for as long as those are within their quota, so a narrow filter stops no server.
+- A pin whose client is reading it is not given up for the quota. The scan stops, which pins the log, until the client has reached the history. The lease then replaces the pin.
+
+**Open:** a QoS 2 message needs a write of the session, and that needs a server that has caught up. The same holds for a CONNECT, a SUBSCRIBE and a PUBLISH. Such a session still has only its quota.
+Keeping it needs a refusal at every server for one client; [K8](K8-second-copy.md#mqtt-sessions) has that attempt.
 
 ## Cost
 
@@ -36,7 +44,9 @@ at the others, and fills them. A shorter timeout would reduce the first case and
 
 ## Tests
 
-`SlowReaderTest` has native and MQTT subscribers on real processes, and its `persistentSessionThatOtherServersOutrunMissesNothing` is expected to fail. `HistoryScenarioTest.subscriberThatReadsVerySlowlyIsNotTrimmed`,
+`SlowReaderTest` has native and MQTT subscribers on real processes, and its `qos2SessionThatOtherServersOutrunMissesNothing` is expected to fail.
+`persistentSessionThatOtherServersOutrunMissesNothing` and `sessionThatReadsItsSpillFilesKeepsThemBeyondTheQuota` fail without the fix for sessions. The first now lets the reader speed up before the last sends, since
+three logs cannot hold twice their budget for a slow reader. `HistoryScenarioTest.subscriberThatReadsVerySlowlyIsNotTrimmed`,
 `slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` and `pauseIsSafeUntilStallTimeoutEvenIfLiveTrafficTurnsLogOver`, and
 `ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber`. The last three replace tests that demanded the trim. The subscriber of
 `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` read a message a second, and now reads none.
