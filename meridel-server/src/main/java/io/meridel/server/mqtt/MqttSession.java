@@ -266,7 +266,7 @@ final class MqttSession
                 reader.captureWindow(),
                 receipts.capture(),
                 inbound.captureDependencies(phase == Phase.FINISHING),
-                retainedReceipts.capture(),
+                retainedReceipts.capture(phase == Phase.FINISHING),
                 inbound.captureNames(),
                 reader.getPositionGeneration(),
                 reader.captureRemovedFilters())

@@ -52,6 +52,9 @@ final class RetainedReceipts {
   private final List<PacketIdRange> olderIds =
       new ArrayList<>(Collections.nCopies(GENERATION_COUNT, PacketIdRange.EMPTY));
 
+  /** Only a connection's last write has these, so a crash leaves just the range. */
+  private final BurstChecksums olderChecksums = new BurstChecksums();
+
   /** The restored receipts, from the oldest, that follow the last QoS 2 resend. */
   private final LinkedHashSet<Integer> restoredIds = new LinkedHashSet<>();
 
@@ -88,7 +91,9 @@ final class RetainedReceipts {
         entry != null
             ? entry.checksum == (checksum & CHECKSUM_MASK)
             : incomplete
-                || (olderIds.getFirst().contains(packetId) && !isUnreleased.test(packetId));
+                || (olderIds.getFirst().contains(packetId)
+                    && !isUnreleased.test(packetId)
+                    && olderChecksums.mayMatch(packetId, checksum & CHECKSUM_MASK));
     return resent ? Frontier.EMPTY : null;
   }
 
@@ -145,7 +150,8 @@ final class RetainedReceipts {
     pending.clear();
     pendingToken = Frontier.EMPTY;
     for (int packetId : listQos1IdsBeyond(MAX_STORED_COUNT)) {
-      stored.remove(packetId);
+      olderChecksums.addChecksum(
+          packetId, Objects.requireNonNull(stored.remove(packetId)).checksum);
       olderIds.replaceAll(range -> range.extendTo(packetId));
     }
   }
@@ -174,10 +180,17 @@ final class RetainedReceipts {
     restoredIds.remove(packetId);
   }
 
-  StoredSession.Retained capture() {
+  StoredSession.Retained capture(boolean lastWrite) {
+    Map<Integer, Entry> older = new LinkedHashMap<>();
+    if (lastWrite) {
+      olderChecksums.forEachChecksum(
+          (packetId, checksum) -> older.put(packetId, new Entry(checksum, generation)));
+      older.keySet().removeIf(packetId -> !olderIds.getFirst().contains(packetId));
+    }
     return new StoredSession.Retained(
         incomplete,
         olderIds.getFirst(),
+        encodeReceipts(older),
         encodeReceipts(stored),
         encodeReceipts(pending),
         pendingToken);
@@ -187,6 +200,9 @@ final class RetainedReceipts {
     created = false;
     incomplete = retained.incomplete();
     Collections.fill(olderIds, retained.olderIds());
+    Map<Integer, Entry> older = new LinkedHashMap<>();
+    decodeReceipts(retained.older(), older);
+    older.forEach((packetId, entry) -> olderChecksums.addChecksum(packetId, entry.checksum));
     decodeReceipts(retained.stored(), stored);
     decodeReceipts(retained.pending(), pending);
     Stream.of(stored, pending).forEach(entries -> restoredIds.addAll(entries.keySet()));

@@ -42,7 +42,8 @@ record StoredSession(
             prefix.window,
             prefix.receipts,
             prefix.dependencies,
-            new Retained(true, PacketIdRange.EMPTY, List.of(), List.of(), Frontier.EMPTY),
+            new Retained(
+                true, PacketIdRange.EMPTY, List.of(), List.of(), List.of(), Frontier.EMPTY),
             new Names(List.of(), List.of(), List.of(), List.of()),
             0,
             prefix.window.subscriptionChanged ? RemovedFilters.UNKNOWN : RemovedFilters.NONE);
@@ -127,6 +128,7 @@ record StoredSession(
   /**
    * The state of {@link RetainedReceipts}.
    *
+   * @param older like {@code stored}, for some or none of {@code olderIds}
    * @param stored each has the difference from the previous packet identifier, and a short checksum
    * @param pending like {@code stored}, for the packets of the run that may have no copy, which
    *     replace {@code pendingToken}
@@ -134,6 +136,7 @@ record StoredSession(
   record Retained(
       boolean incomplete,
       PacketIdRange olderIds,
+      List<Receipt> older,
       List<Receipt> stored,
       List<Receipt> pending,
       Frontier pendingToken) {}
@@ -146,7 +149,10 @@ record StoredSession(
    * @param unnumbered the inferred names that have broken the numbering
    */
   record Names(
-      List<ProducerId> requested, List<InferredMessages.Range> inferred, List<Receipt> unstored, List<ProducerId> unnumbered) {}
+      List<ProducerId> requested,
+      List<InferredMessages.Range> inferred,
+      List<Receipt> unstored,
+      List<ProducerId> unnumbered) {}
 
   /** Consecutive packet identifiers, which may wrap around. */
   record PacketIdRange(int first, int count) {

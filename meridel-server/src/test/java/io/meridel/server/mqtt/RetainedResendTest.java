@@ -284,7 +284,7 @@ class RetainedResendTest {
   /** Lists the packets that count as resends at the next connection. */
   private static List<Integer> listResendableIds(RetainedReceipts receipts) {
     RetainedReceipts restored = new RetainedReceipts(_ -> false, 0);
-    restored.restore(receipts.capture());
+    restored.restore(receipts.capture(true));
     return IntStream.rangeClosed(1, 1000)
         .filter(packetId -> restored.findFirstToken(packetId, packetId) != null)
         .boxed()

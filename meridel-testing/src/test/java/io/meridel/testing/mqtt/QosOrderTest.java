@@ -239,6 +239,27 @@ class QosOrderTest {
   }
 
   @Test
+  void resendsInTheRangeOfABurstAreToldFromNewMessages() throws IOException {
+    try (Socket first = connect("site1-1", false)) {
+      for (int packetId = 1; packetId <= 400; packetId++) {
+        send(first, createRetained(1, packetId, false, "old"));
+      }
+      first.getInputStream().skipNBytes(4 * 400);
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    try (Socket resumed = connect("site1-2", false)) {
+      publishRetained(resumed, 1, 3, true, "old");
+    }
+    assertThat(listValues(other)).as("values after the resend").contains("other");
+
+    try (Socket resumed = connect("site1-3", false)) {
+      publishRetained(resumed, 1, 2, true, "");
+    }
+    assertThat(listValues(other)).as("values after the deletion").isEmpty();
+  }
+
+  @Test
   @ExpectedFailure(bug = "orderfix-2", message = "values after the deletion")
   void resentDeletionOfACleanSessionDeletesAnotherClientsValue() throws IOException {
     MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
@@ -304,13 +325,16 @@ class QosOrderTest {
 
   private static void publishRetained(
       Socket socket, int qos, int packetId, boolean duplicate, String payload) throws IOException {
-    send(
-        socket,
-        new MqttPublishMessage(
-            new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
-            new MqttPublishVariableHeader("track", packetId),
-            Unpooled.copiedBuffer(payload, UTF_8)));
+    send(socket, createRetained(qos, packetId, duplicate, payload));
     assertThat(socket.getInputStream().readNBytes(4)).startsWith(qos == 1 ? PUBACK : PUBREC);
+  }
+
+  private static MqttMessage createRetained(
+      int qos, int packetId, boolean duplicate, String payload) {
+    return new MqttPublishMessage(
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
+        new MqttPublishVariableHeader("track", packetId),
+        Unpooled.copiedBuffer(payload, UTF_8));
   }
 
   private List<String> moveFromPausedServer(boolean clean) throws IOException {
