@@ -1,4 +1,4 @@
-# auditfix-1: Backups of different times lose a durable backlog (partly fixed)
+# auditfix-1: Backups of different times lost a durable backlog
 
 **Found by** an independent tester of the fixes for disks and backups, a model.
 
@@ -10,10 +10,11 @@
 joins the first, the copy drops its chunks if any follow the first, since a reader could not tell those apart. The messages in the gap were stored
 after the older backup, and are in no backup.
 
-**Open.** An adoption discards the journal, and with it the backlog of an unfiltered copy and the matches that were not spilled yet. Postponing the
-adoption until the app has read them was rejected without a trial: the server would not be ready, and would block stability meanwhile. The
-procedure of [admin-1](admin-1-backup-lacks-durable-backlog.md) copies the servers together, which leaves no gap.
+An adoption discards the journal, and with it went the backlog of an unfiltered copy and the matches that were not spilled yet. It now waits until the scan has
+spilled them (`BacklogFlush`). An unfiltered copy uses the spill files from then until its cursor passes the floor. Postponing the adoption until the app has read them was
+rejected without a trial: the server would not be ready, and would block stability meanwhile.
 
-**Cost.** None.
+**Cost.** A server with an old disk rewrites its durable backlogs before it catches up. It gives that up if the scan stands for 10 s, as at an unreadable batch or without
+space, and the app then gets `CURSOR_TRIMMED` earlier. A copy of 0.1.0 that was never attached since is not spilled.
 
-**Test.** `DurableRunbookScenarioTest.olderBackupServesTheMessagesBeforeItsGap` fails without the fix. `olderBackupServesAMatchThatWasNotSpilled` is expected to fail.
+**Test.** `DurableRunbookScenarioTest.olderBackupServesTheMessagesBeforeItsGap` fails without the fix. So does `olderBackupServesAMatchThatWasNotSpilled` without the flush.

@@ -619,7 +619,8 @@ public final class DurableSubscriptions {
     switch (event) {
       case JournalRecord.UnfilteredDurableStored old ->
           pins.replayCopy(
-              new JournalRecord.DurableStored(old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY));
+              new JournalRecord.DurableStored(
+                  old.copy().upgradeFormat(), 0, 0, Frontier.EMPTY, false));
       case JournalRecord.PrefixDurableStored old -> replay(old.upgradeFormat());
       case JournalRecord.DurableStored stored -> {
         pins.replayCopy(stored);
@@ -706,7 +707,9 @@ public final class DurableSubscriptions {
     boolean follows = !deleted && local != null && local.isSameGeneration(queried);
     // Other servers' acknowledgements go on while this log is full, so it keeps them in memory.
     boolean stores =
-        follows && space.hasFreeSpace() && ranges.covers(local.getRange(), queried.skipped());
+        follows
+            && space.hasFreeSpace()
+            && ranges.covers(Objects.requireNonNull(local).getRange(), queried.skipped());
     SubscriptionFrame.CursorAnswer answer =
         new SubscriptionFrame.CursorAnswer(
             query.queryId(),

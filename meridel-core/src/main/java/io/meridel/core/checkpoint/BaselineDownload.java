@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,10 @@ public final class BaselineDownload {
   private final Baselines baselines;
   private final Context context;
   private final BaselineAdoption adoption;
+
+  /** Runs an adoption once nothing needs the history that it discards. */
+  private final Consumer<Runnable> adoptionExecutor;
+
   private Map<Long, Gap> gapsByStream = Map.of();
   private @Nullable Download download;
   private long queriedAt;
@@ -110,7 +115,9 @@ public final class BaselineDownload {
       ReserveGate gate,
       Replicator replicator,
       Baselines baselines,
-      BaselineAdoption adoption) {
+      BaselineAdoption adoption,
+      Consumer<Runnable> adoptionExecutor) {
+    this.adoptionExecutor = adoptionExecutor;
     this.context = context;
     this.links = links;
     this.streams = streams;
@@ -228,16 +235,16 @@ public final class BaselineDownload {
   private void completeDownload(Download current) {
     current.complete = true;
     NodeSnapshot baseline = NodeSnapshot.CODEC.decode(current.state);
-    Runnable finish =
+    Runnable adopt =
         () -> {
           download = null;
-          if (current.isForAdoption()) {
-            adoption.adopt(baseline, current.firstIndex);
-            context.logWarning(
-                "messages that this server lacks are trimmed; its history now begins after the baseline of "
-                    + current.source.getInfo().name());
-          }
+          adoption.adopt(baseline, current.firstIndex);
+          context.logWarning(
+              "messages that this server lacks are trimmed; its history now begins after the baseline of "
+                  + current.source.getInfo().name());
         };
+    Runnable finish =
+        current.isForAdoption() ? () -> adoptionExecutor.accept(adopt) : () -> download = null;
     if (current.exchanges == null || !budget.canPin(current.receivedBytes, List.of())) {
       finish.run();
       return;

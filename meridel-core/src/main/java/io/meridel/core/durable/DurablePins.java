@@ -211,28 +211,44 @@ public final class DurablePins implements HistoryPins {
   /** The same for a copy that matches nothing between its cursor and {@code progress}. */
   public JournalRecord.DurableStored putCopy(DurableCopy copy, Frontier progress) {
     JournalRecord.DurableStored previous = storedByName.get(copy.name());
-    JournalRecord.DurableStored stored;
-    if (previous != null && isSamePin(previous.copy(), copy)) {
-      stored = createUpdate(previous, copy);
-    } else {
-      detectForcedFloor();
-      CursorLocator.Location location =
-          locator.locateCursor(copy.cursor().join(progress), journal.getFirstIndex());
-      stored =
-          location == null
-              ? new JournalRecord.DurableStored(
-                  copy, journal.getFirstIndex(), store.getNextChunkId(), getFloor())
-              : new JournalRecord.DurableStored(
-                  copy, location.index(), store.getNextChunkId(), Frontier.EMPTY);
-    }
+    JournalRecord.DurableStored stored =
+        previous != null && isSamePin(previous.copy(), copy)
+            ? createUpdate(previous, copy)
+            : locateCopy(copy, progress, false);
     replayCopy(stored);
     return stored;
   }
 
+  /** Moves a complete copy that matches everything from the log to the spill files, or back. */
+  void setSpilling(DurableCopy copy, boolean spills) {
+    JournalRecord.DurableStored stored = locateCopy(copy, Frontier.EMPTY, spills);
+    replayCopy(stored);
+    journal.append(stored);
+  }
+
+  /** Lets the scan spill all that is needed before {@code endIndex}. 0 ends that. */
+  void forceScan(long endIndex) {
+    scanLimitIndex = Math.max(scanLimitIndex, endIndex);
+    scanner.setForcedIndex(endIndex);
+  }
+
+  private JournalRecord.DurableStored locateCopy(
+      DurableCopy copy, Frontier progress, boolean spills) {
+    detectForcedFloor();
+    CursorLocator.Location location =
+        locator.locateCursor(copy.cursor().join(progress), journal.getFirstIndex());
+    return location == null
+        ? new JournalRecord.DurableStored(
+            copy, journal.getFirstIndex(), store.getNextChunkId(), getFloor(), spills)
+        : new JournalRecord.DurableStored(
+            copy, location.index(), store.getNextChunkId(), Frontier.EMPTY, spills);
+  }
+
   public void replayCopy(JournalRecord.DurableStored stored) {
     DurableCopy copy = stored.copy();
-    DurableCopy previous = findCopyOrPin(copy.name());
-    if (previous != null && !isSamePin(previous, copy)) {
+    JournalRecord.DurableStored previous = storedByName.get(copy.name());
+    if (previous != null
+        && !(isSamePin(previous.copy(), copy) && previous.spills() == stored.spills())) {
       removeCopy(copy.name());
     }
     storedByName.put(copy.name(), stored);
@@ -245,9 +261,9 @@ public final class DurablePins implements HistoryPins {
     }
     if (copy.limitBytes() > 0) {
       limitedNames.add(copy.name());
-      limitChanged |= previous == null || previous.limitBytes() != copy.limitBytes();
+      limitChanged |= previous == null || previous.copy().limitBytes() != copy.limitBytes();
     }
-    if (pinsWholeLog(copy)) {
+    if (pinsWholeLog(stored)) {
       unfilteredCursors.putCursor(copy.name(), copy.cursor(), stored.minIndex());
       return;
     }
@@ -428,7 +444,7 @@ public final class DurablePins implements HistoryPins {
     context.getListener().onDelivered();
   }
 
-  private long getFilteredIndex() {
+  long getFilteredIndex() {
     return filteredCopies.getMembers().isEmpty() ? Long.MAX_VALUE : store.getScanIndex();
   }
 
@@ -449,7 +465,7 @@ public final class DurablePins implements HistoryPins {
             .isPresent()) {
       JournalRecord.DurableStored changed =
           new JournalRecord.DurableStored(
-              stored.copy(), stored.minIndex(), store.sealChunks(), stored.gap());
+              stored.copy(), stored.minIndex(), store.sealChunks(), stored.gap(), stored.spills());
       replayCopy(changed);
       journal.append(changed);
     }
@@ -537,20 +553,26 @@ public final class DurablePins implements HistoryPins {
     JournalRecord.DurableStored stored = member.stored;
     member.stored =
         new JournalRecord.DurableStored(
-            stored.copy(), stored.minIndex(), stored.firstChunkId(), gap);
+            stored.copy(), stored.minIndex(), stored.firstChunkId(), gap, stored.spills());
     storedByName.put(stored.copy().name(), member.stored);
     return member.stored;
   }
 
   private JournalRecord.DurableStored createUpdate(
       JournalRecord.DurableStored previous, DurableCopy copy) {
-    CursorQueue cursors = pinsWholeLog(copy) ? unfilteredCursors : filteredCopies.cursors;
+    CursorQueue cursors = pinsWholeLog(previous) ? unfilteredCursors : filteredCopies.cursors;
     return new JournalRecord.DurableStored(
-        copy, cursors.getLowerBound(copy.name()), previous.firstChunkId(), previous.gap());
+        copy,
+        cursors.getLowerBound(copy.name()),
+        previous.firstChunkId(),
+        previous.gap(),
+        previous.spills());
   }
 
-  private static boolean pinsWholeLog(DurableCopy copy) {
-    return copy.matchesEverything() && !SessionPins.isPinName(copy.name());
+  private static boolean pinsWholeLog(JournalRecord.DurableStored stored) {
+    return stored.copy().matchesEverything()
+        && !stored.spills()
+        && !SessionPins.isPinName(stored.copy().name());
   }
 
   private static boolean isSamePin(DurableCopy first, DurableCopy second) {

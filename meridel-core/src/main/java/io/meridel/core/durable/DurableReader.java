@@ -190,10 +190,7 @@ final class DurableReader implements Subscription {
    */
   private boolean openNextSource() {
     Member member = pins.findFilteredCopy(name);
-    if (!unreadable
-        && member == null
-        && SessionPins.isPinName(name)
-        && streams.implies(cursor, pins.getFloor())) {
+    if (!unreadable && member == null && streams.implies(cursor, pins.getFloor())) {
       // The pin has ended after its reader passed the floor.
       journalReader = openJournalReader();
       return true;
@@ -311,19 +308,43 @@ final class DurableReader implements Subscription {
       return null;
     }
     advanceCursor(source.cursorBefore().advance(stream, sequence - 1));
+    int count = isCoveredDuplicate(id) ? 1 : 1 + takeSuccessors(source, sequence);
     Messages event =
         new Messages(
             stream,
             sequence,
-            1,
+            count,
             cursor,
             source.viewId(),
             source.nextViewId(),
             journal.findExposureMillis(store.getScanIndex() - 1));
-    cursor = cursor.advance(stream, sequence);
+    cursor = cursor.advance(stream, sequence + count - 1);
     polledBatch = source.batch();
     polledMessages = event;
-    return id.sequence() <= coveredMarks.getOrDefault(id.producer(), 0L) ? null : event;
+    return isCoveredDuplicate(id) ? null : event;
+  }
+
+  /**
+   * Removes the candidates that directly follow {@code sequence} in {@code source}, and returns
+   * their number. A subscriber without filters gets the whole excerpt with each event.
+   */
+  private int takeSuccessors(SourceBatch source, long sequence) {
+    Member member = pins.findFilteredCopy(name);
+    int count = 0;
+    while (member != null
+        && member.stored.spills()
+        && candidates.peek() instanceof MessageCandidate next
+        && next.source().equals(source)
+        && next.sequence() == sequence + count + 1
+        && !isCoveredDuplicate(next.id())) {
+      candidates.remove();
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isCoveredDuplicate(MessageId id) {
+    return id.sequence() <= coveredMarks.getOrDefault(id.producer(), 0L);
   }
 
   private void advanceCursor(Frontier position) {

@@ -53,6 +53,9 @@ final class SpillScanner {
   /** A round or a rewrite has a read or a task in progress. */
   private boolean busy;
 
+  /** The scan waits for no subscriber before this journal index. */
+  private long forcedIndex;
+
   private FilterTrie<String> trie = new FilterTrie<>();
   private long trieVersion;
 
@@ -77,6 +80,10 @@ final class SpillScanner {
     return blockingMember;
   }
 
+  void setForcedIndex(long index) {
+    forcedIndex = index;
+  }
+
   /** Notes that {@code member} has advanced or is removed. */
   void markChanged(Member member) {
     if (member.equals(blockingMember)) {
@@ -94,12 +101,13 @@ final class SpillScanner {
 
   /**
    * Starts the next job, if any: a rewrite, or a scan of at most the deliveries before {@code
-   * dueIndex}.
+   * requestedIndex} or the forced index.
    */
-  void startJob(long dueIndex) {
+  void startJob(long requestedIndex) {
     if (busy) {
       return;
     }
+    long dueIndex = Math.max(requestedIndex, forcedIndex);
     SpillChunk garbage = space.canWriteState() ? store.pollGarbageChunk() : null;
     if (garbage != null) {
       rewriteChunk(garbage);
@@ -129,6 +137,7 @@ final class SpillScanner {
   private boolean canSpill(Member member) {
     return (member.getCopy().limitBytes() > 0
             || member.isSessionPin()
+            || store.getScanIndex() < forcedIndex
             || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
             || !space.hasFreeSpace())
         && hasSpace();

@@ -118,7 +118,7 @@ public record JournalRecord(JournalPosition before, Event event) {
       ControlRecord.PrefixDurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
       implements Event {
     public DurableStored upgradeFormat() {
-      return new DurableStored(copy.upgradeFormat(), minIndex, firstChunkId, gap);
+      return new DurableStored(copy.upgradeFormat(), minIndex, firstChunkId, gap, false);
     }
   }
 
@@ -128,10 +128,15 @@ public record JournalRecord(JournalPosition before, Event event) {
    * @param minIndex a journal index before which the copy needs nothing of the log
    * @param firstChunkId the first spill chunk that was written with regard to the copy
    * @param gap the history floor at the copy's creation, or empty if its cursor covered that
+   * @param spills whether a copy that matches everything keeps its messages in spill files
    */
   @Tag(56)
   public record DurableStored(
-      ControlRecord.DurableCopy copy, long minIndex, long firstChunkId, Frontier gap)
+      ControlRecord.DurableCopy copy,
+      long minIndex,
+      long firstChunkId,
+      Frontier gap,
+      boolean spills)
       implements Event {}
 
   /** The index of a spill file could not be read. {@code bound} covers the file's messages. */

@@ -9,6 +9,7 @@ import io.meridel.core.checkpoint.NodeSnapshot;
 import io.meridel.core.custody.CoverageAudit;
 import io.meridel.core.custody.CustodyAudit;
 import io.meridel.core.custody.DiskContents;
+import io.meridel.core.durable.BacklogFlush;
 import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.LogSpace;
 import io.meridel.core.durable.SessionPins;
@@ -37,6 +38,7 @@ public final class RetentionAssembly {
 
   public final Reclaimer reclaimer;
   private final ReaderPin readerPin;
+  private final BacklogFlush backlogFlush;
   public final BudgetAdjuster budgetAdjuster;
   public final CustodyTransfer custodyTransfer;
   public final CustodyConfirmation custodyConfirmation;
@@ -160,6 +162,7 @@ public final class RetentionAssembly {
             baselines,
             floor,
             parts);
+    backlogFlush = new BacklogFlush(context, new CursorLocator(parts.journal, parts.streams), pins);
     download =
         new BaselineDownload(
             context,
@@ -170,7 +173,8 @@ public final class RetentionAssembly {
             parts.gate,
             parts.replicator,
             baselines,
-            adoption);
+            adoption,
+            this::runAdoption);
   }
 
   /** Returns the first journal index that a baseline's adoption needs, or the maximum. */
@@ -198,6 +202,7 @@ public final class RetentionAssembly {
     parts.budget.setPinAdvancing(advancing && retainedIndex == Long.MAX_VALUE);
     budgetAdjuster.tick();
     download.tick();
+    backlogFlush.tick();
     adoption.tick();
     repair.tick();
     rangeFetcher.tick();
@@ -250,6 +255,15 @@ public final class RetentionAssembly {
     parts.ledger.completeRecovery(floor.getIndex());
     parts.leases.completeRecovery(floor.getFrontier());
     custodyAudit.completeRecovery();
+  }
+
+  /** A disk that was empty has no message that its sources lack. */
+  private void runAdoption(Runnable action) {
+    if (parts.initialCatchUp.isPending()) {
+      action.run();
+    } else {
+      backlogFlush.runAfterFlush(action);
+    }
   }
 
   private long getPinIndex() {

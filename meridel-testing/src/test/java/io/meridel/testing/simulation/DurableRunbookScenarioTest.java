@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durable subscriptions through backups, restores and the retirement of several servers. */
@@ -278,12 +278,15 @@ class DurableRunbookScenarioTest {
     assertThat(app.received).hasSize(1);
   }
 
-  @Test
-  @ExpectedFailure(bug = "auditfix-1", message = "the backlog in the backup")
-  void olderBackupServesAMatchThatWasNotSpilled() {
+  @ParameterizedTest
+  @CsvSource({"track/release, false", "#, false", "#, true"})
+  void olderBackupServesAMatchThatWasNotSpilled(String filter, boolean restarts) {
+    getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
+    scenario.runFor(2 * SECOND);
+    DurableApp reader = new DurableApp(simulation, first, NAME, filter);
     SimulatedClient client = simulation.addClient(first);
     client.observe(scenario.publishAndWait(simulation.addClient(first)), Frontier.EMPTY);
-    scenario.publishAndWait(client);
+    SentMessage release = scenario.publishAndWait(client);
     scenario.runFor(2 * SECOND);
     List<SimulatedServer> holders = listHolders(NAME);
     List<Runnable> restores = holders.stream().map(SimulatedServer::createBackup).toList();
@@ -292,9 +295,40 @@ class DurableRunbookScenarioTest {
     restores.forEach(Runnable::run);
     holders.forEach(SimulatedServer::start);
     scenario.runFor(10 * SECOND);
-    app.readAndAcknowledge(Integer.MAX_VALUE);
+    if (restarts) {
+      first.kill();
+      first.start();
+      scenario.runFor(5 * SECOND);
+    }
+    reader.readAndAcknowledge(Integer.MAX_VALUE);
 
-    assertThat(app.received).as("the backlog in the backup").hasSize(1);
+    assertThat(reader.received)
+        .as("the backlog in the backup")
+        .isEqualTo(DurableApp.listIds(List.of(release)));
+    assertThat(reader.trimmed).isTrue();
+  }
+
+  @Test
+  void unfilteredCopyPinsTheLogAgainOnceItsGapIsAcknowledged() {
+    getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
+    scenario.runFor(2 * SECOND);
+    DurableApp reader = new DurableApp(simulation, first, NAME, "#");
+    publishBulk(10);
+    Runnable restore = first.createBackup();
+    for (int round = 0; round < 4; round++) {
+      publishBulk(100);
+      reader.readAndAcknowledge(Integer.MAX_VALUE);
+    }
+
+    restore.run();
+    first.start();
+    scenario.runFor(10 * SECOND);
+    publishBulk(120);
+
+    assertThat(first.getProcess().getLog().getSpillFiles().getTotalBytes()).isZero();
+    reader.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(reader.error).isNull();
+    assertThat(reader.trimmed).isFalse();
   }
 
   private void trimUnacknowledgedMessage() {
