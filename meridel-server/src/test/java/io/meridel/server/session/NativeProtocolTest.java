@@ -210,7 +210,17 @@ class NativeProtocolTest {
   void pongWaitsForTheNodeThread() throws IOException {
     RawClient client = RawClient.connect(server, "");
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
-    server.getServices().getLoop().execute(unblocked::join);
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    server
+        .getServices()
+        .getLoop()
+        .execute(
+            () -> {
+              blocked.complete(null);
+              unblocked.join();
+            });
+    // A pong can overtake a task that is only queued.
+    blocked.join();
     client.send(new ClientFrame.Ping(), new ClientFrame.GetStatus(1));
     try {
       client.receive(ServerFrame.Json.class);
