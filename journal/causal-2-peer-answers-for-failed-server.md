@@ -11,8 +11,9 @@ For a resend without a token the previous server is unknown, so each server of t
 
 **Still open.** The second copy can be at a server that the answering side does not know: one that was added in the split, or is not added yet. The simulator found this with
 seeds 710088 and 710128 of `--operations`. That side sees the same as after a crash of the previous server alone, which must not hold the app until a retirement. The client's last
-frontier covers all but the last second. The checker exempts a cause only if its second copies at the time of `publish` were all at servers whose addition the answer does not follow.
+frontier has every addition but those of the last second, and since the [fourth fix of ordering-8](ordering-8-failover-overtakes-cause.md) the others answer only once they have delivered it.
+In seed 710128 the hold was stored with a server that was not added yet, so no frontier names it; P10 needs such copies, or a lone server could not store the addition. The checker exempts a cause only if its second copies at the time of `publish` were all at servers whose addition the answer does not follow.
 
 **Cost.** An app that leaves its site after its server's crash is held while any second server of the roster is absent, until one of them returns or the second is retired. An app that stays in its site is not affected.
 
-**Test.** `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`. `failoverWaitsForASecondCopyAtAServerThatTheRosterLacks` is an expected failure.
+**Test.** `failoverFollowsASecondCopyAtAServerThatTheLastFrontierAdds`, `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`. `failoverWaitsForASecondCopyAtAServerThatTheRosterLacks` is an expected failure.

@@ -6,8 +6,7 @@
 
 **Cause.** The fix of [causal-3](causal-3-added-server-skips-check.md) takes an unknown previous server for all sites.
 
-**Fix.** A frontier answer says whether the server is ready and in the roster. A client does not name one whose last answer said no, and follows only that answer.
-
-**Cost.** A hold that such a server acknowledges within a second of becoming ready is not followed, if the server then fails before it answers.
+**Fix.** A frontier answer says whether the server is ready and in the roster. The client names the site of one whose last answer said no, and only that site is asked.
+The first version did not name such a server at all, which caused [trace-1](trace-1-just-ready-server.md).
 
 **Test.** `ResendScenarioTest.serverThatIsNotAddedYetDoesNotHoldItsClientInAnIsolatedSite`.

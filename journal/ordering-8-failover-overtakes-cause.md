@@ -16,12 +16,22 @@ The answer to a barrier is in no token. It follows all that the site did until t
 **Third fix.** The client asks for its server's frontier when it connects and once a second, and a run that gets no answer follows the last one. An earlier version of the
 proof below overlooked that a client can learn of the hold before it publishes. It holds only for a hold after that answer.
 
-**No fix for a cut inside the site.** An app publishes at A, gets no answer, and continues at B of the same site. A and C are unreachable. In one execution both have crashed, so
-the app has stayed with its site, and P10 demands delivery. In the other they run behind a cut, and A has delivered a hold that only they have, so P3 forbids delivery.
-The client and B's component receive the same bytes in both. An unnamed MQTT client or one of 0.2.0 does not say where it was, so the same holds for it across sites.
+**Fourth fix.** The client also passes that last frontier to the next server. A component that cannot deliver it is on the other side of a cut, so its answers do not count, not even
+in the app's own site. The check or the barrier is then answered by the previous server, or by a new round after that frontier is delivered. The message waits for the frontier anyway, so no
+app that stays on its side is held. Its outcome in a split site takes 3 s. Before, a later hold could follow the release at the heal of any such split.
 
-The message was never transmitted, so the client could refuse it instead. That was not built. In an isolated site no server can vouch for a failed one, so every failover there would
-stop its producer until `resumePublishing()`. The app could only publish the release again, which would then precede the hold all the same.
+**No fix if the next side has the last frontier.** That takes a split of about a second, or one in which the first side has delivered nothing before that frontier.
+An app publishes at A, gets no answer, and continues at B of the same site. A and C are unreachable. In one execution both have crashed. In the other they run behind a cut, and A has
+delivered a hold that only they have. The client and B's component receive the same bytes in both, so they act alike. Until the heal they can do three things:
+
+| The message is | Result |
+|---|---|
+| Delivered (chosen) | P3 breaks in the second execution. |
+| Held | P6 and P10 break in the first. This was built, by treating the app's own site like any other. In `producersThatStayInAnIsolatedSiteAreNotHeld`, one crash in an isolated site then held that server's apps until it returned. |
+| Refused or left unknown, by the client or by B | P10 and the automatic failover break in the first. The app can only publish it again at B, which is the first row. |
+
+A could instead tell its clients of each delivery before it acknowledges the message. One silent client would then stop A, and a timeout brings the second execution back.
+An unnamed MQTT client or one of 0.2.0 does not say where it was, so the same holds for it across sites. So it does if the frontier reaches B through a server that has left A's side before the hold.
 
 **Cost.** One query a second for each client, one more round trip for each write, and a resend across a split is held whenever the first side has delivered anything since the cut. An app that fails over to another site without an
 answer is [held until its own can answer](causal-2-peer-answers-for-failed-server.md). Any such failover takes a query round.
@@ -36,4 +46,4 @@ answer is [held until its own can answer](causal-2-peer-answers-for-failed-serve
 
 That is within the noise: three other runs with the new client had a p50 of 26 to 47 ms at 20,000 msg/s, and sustained 136,000 to 159,000. A distant client was not measured.
 
-**Test.** `CrossSiteFailoverTest` on real processes replaces the first reproduction, which needs a copy at a server whose replies are all dropped. It drops either all replies, or those from the acknowledgement on. Also `ResendScenarioTest`, with one expected failure, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, also after a first server that never answered, unless the app continues in that server's site. `DisabledRuleTest` shows that it fails without either rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.
+**Test.** `CrossSiteFailoverTest` on real processes replaces the first reproduction, which needs a copy at a server whose replies are all dropped. It drops either all replies, or those from the acknowledgement on. Also `ResendScenarioTest` (`*LastFrontier*` for the fourth fix), with one expected failure, `PublishingTest`, `ProducerStateTest`. The simulator's `CopyOracle` checks every copy in every random run, also after a first server that never answered, unless the app continues in that server's site. `DisabledRuleTest` shows that it fails without either rule. Of 1,820 fresh seeds, 770 of them with `--retained`, it failed none. Seed 210048, in the mix of overload, missed the deadline of its recovery, which was not traced.

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +220,9 @@ public final class MeridelClient implements AutoCloseable {
     return Request.send(
             exchanges,
             threads,
-            id -> new ClientFrame.GetCurrentFrontier(id, hashes, first.getCauseServerId()),
+            id ->
+                new ClientFrame.GetCurrentFrontier(
+                    id, hashes, ServerContact.describeServers(Stream.of(first))),
             ServerFrame.CurrentFrontier.class,
             answer -> {
               Frontier past = known.join(answer.frontier());

@@ -248,7 +248,7 @@ final class PublishPipeline {
           clusterId = welcome.clusterId();
           // The app published the open run at the previous server.
           sealOpenRun();
-          state.setServer(welcome.server());
+          state.setServer(welcome.server(), welcome.site());
           refreshServerFrontier(newConnection);
           if (!closed) {
             startSession();

@@ -73,9 +73,12 @@ public sealed interface ControlRecord {
    * {@code sites}, so its successors follow all that those had delivered when it was written.
    *
    * @param servers the only servers of their sites whose deliveries count
+   * @param lastFrontier deliveries of {@code servers} that a client had seen and the writer lacked.
+   *     Unless those servers answer themselves, only a server that has delivered it answers.
    */
   @Tag(42)
-  record SiteBarrier(List<String> sites, List<Long> servers) implements ControlRecord {
+  record SiteBarrier(List<String> sites, List<Long> servers, Frontier lastFrontier)
+      implements ControlRecord {
     /** Returns those of {@code siteMembers} whose deliveries the successors must follow. */
     public List<Long> selectServers(List<Long> siteMembers) {
       List<Long> listed = siteMembers.stream().filter(servers::contains).toList();

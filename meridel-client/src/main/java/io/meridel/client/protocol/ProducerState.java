@@ -4,6 +4,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.NamedIds;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.UnknownPast;
@@ -44,7 +45,7 @@ public final class ProducerState<T> {
    * answers for a run, the run follows at least that.
    */
   public static final ClientFrame.GetFrontier REFRESH_QUERY =
-      new ClientFrame.GetFrontier(0, List.of(), List.of());
+      new ClientFrame.GetFrontier(0, List.of(), PreviousServers.NONE);
 
   /** The window of a session until its first outcome, which bounds the cost of a failed retry. */
   static final int INITIAL_WINDOW_BYTES = 1 << 20;
@@ -95,7 +96,7 @@ public final class ProducerState<T> {
   /** The number under which a server has last found other content. */
   private long conflictingSequence;
 
-  private ServerContact contact = new ServerContact(Ids.NONE);
+  private ServerContact contact = new ServerContact(Ids.NONE, "");
   private long session;
   private boolean sessionOpen;
   private boolean sessionAcknowledged;
@@ -151,8 +152,8 @@ public final class ProducerState<T> {
   }
 
   /** Starts a connection, whose server's deliveries precede the runs enqueued from now on. */
-  public void setServer(String name) {
-    contact = new ServerContact(Ids.hashName(name));
+  public void setServer(String name, String site) {
+    contact = new ServerContact(Ids.hashName(name), site);
   }
 
   /** Returns the present or last connection's server. */
@@ -203,7 +204,7 @@ public final class ProducerState<T> {
         ? new ClientFrame.GetFrontier(
             session,
             subjectHashes,
-            listPreviousServers(
+            describePreviousServers(
                 listUnfixedRuns().stream().filter(run -> run.firstSequence() <= queriedSequence)))
         : null;
   }
@@ -433,17 +434,14 @@ public final class ProducerState<T> {
     return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
   }
 
-  private List<Long> listPreviousServers(Stream<Run<T>> runs) {
-    return runs.map(
-            run ->
-                run.unansweredContact == null ? Ids.NONE : run.unansweredContact.getCauseServerId())
-        .filter(id -> id != Ids.NONE && id != contact.getServerId())
-        .distinct()
-        .toList();
+  private PreviousServers describePreviousServers(Stream<Run<T>> runs) {
+    return ServerContact.describeServers(
+        runs.flatMap(run -> Stream.ofNullable(run.unansweredContact))
+            .filter(previous -> previous.getServerId() != contact.getServerId()));
   }
 
   private UnknownPast createUnknownPast(Run<T> firstRun) {
-    List<Long> servers = listPreviousServers(unsent.stream());
+    PreviousServers servers = describePreviousServers(unsent.stream());
     if (!named || getHistory(firstRun) == SendHistory.NEVER_SENT) {
       return new UnknownPast(servers, UnknownPast.UNDECLARED_SEQUENCE);
     }

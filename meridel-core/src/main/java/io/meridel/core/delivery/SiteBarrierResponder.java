@@ -93,7 +93,11 @@ public final class SiteBarrierResponder {
     return (absentServers.isEmpty()
             && listRetiredServers(answer, barrier).isEmpty()
             && !hasServerInUnlistedSite(barrier))
-        || answer.site().equals(siteBarriers.getWriterSite(answer));
+        || (isWriterSite(answer) && barrier.lastFrontier().isEmpty());
+  }
+
+  private boolean isWriterSite(SiteBarrierAnswer answer) {
+    return answer.site().equals(siteBarriers.getWriterSite(answer));
   }
 
   /** The writer of {@code barrier} does not know a site that was added during the split. */
@@ -107,6 +111,13 @@ public final class SiteBarrierResponder {
 
   /** A second server has what an absent one has delivered, and that server can be in any site. */
   private boolean canAnswerFromCluster(SiteBarrierAnswer answer, SiteBarrier barrier) {
+    if (!siteBarriers.hasDeliveredLastFrontier(barrier)) {
+      // The previous server was behind a cut, where the roster can have further servers.
+      return componentBarrier.countAbsentServers() == 0;
+    }
+    if (isOwnSite(answer) && isWriterSite(answer)) {
+      return true;
+    }
     List<Long> members = links.getRoster().getSiteMembers(answer.site());
     List<Long> retiredServers = listRetiredServers(answer, barrier);
     // An undrained retired server counts as the one absent holder.

@@ -1,5 +1,6 @@
 package io.meridel.core.delivery;
 
+import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
@@ -64,6 +65,10 @@ public final class SiteBarriers {
     // An adopted baseline can cover a barrier and its answers.
     barriersByAwaitedAnswer.keySet().removeIf(this::isObsolete);
     return barriersByAwaitedAnswer;
+  }
+
+  boolean hasDeliveredLastFrontier(ControlRecord.SiteBarrier barrier) {
+    return streams.covers(StreamState::getDelivered, barrier.lastFrontier());
   }
 
   String getWriterSite(SiteBarrierAnswer answer) {

@@ -10,6 +10,7 @@ import io.meridel.core.session.SessionStore;
 import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
@@ -66,7 +67,7 @@ public interface Node {
    * @param onWaiting runs several times a second until {@code callback} does
    */
   void captureFrontierAfter(
-      List<Long> previousServers,
+      PreviousServers previousServers,
       Collection<Long> subjectHashes,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> callback);

@@ -21,6 +21,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.subscription.CursorLeases;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
@@ -268,7 +269,7 @@ public final class ProtocolNode implements Node {
 
   @Override
   public void captureFrontierAfter(
-      List<Long> previousServers,
+      PreviousServers previousServers,
       Collection<Long> subjectHashes,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> callback) {

@@ -3,7 +3,7 @@ package io.meridel.core.sequencing;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
-import java.util.List;
+import io.meridel.wire.PreviousServers;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ final class FailoverCheck {
   private FailoverCheck(
       Context context,
       Publishing publishing,
-      List<Long> previousServers,
+      PreviousServers previousServers,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> onEnd) {
     this.context = context;
@@ -36,7 +36,8 @@ final class FailoverCheck {
             .getSiteChecks()
             .startCheck(
                 new TreeSet<>(publishing.getPreviousSites().selectForServers(previousServers)),
-                previousServers,
+                previousServers.ids(),
+                previousServers.lastFrontier(),
                 this::advance);
   }
 
@@ -44,7 +45,7 @@ final class FailoverCheck {
   static void start(
       Context context,
       Publishing publishing,
-      List<Long> previousServers,
+      PreviousServers previousServers,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> onEnd) {
     if (publishing.findSiteCheckRefusal(null) != null) {

@@ -4,21 +4,34 @@ import io.meridel.core.delivery.ProducerSites;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.UnknownPast;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 
 /** Selects the sites that may have delivered the causes of an {@link UnknownPast}. */
 record PreviousSites(Context context, Roster roster, StreamTable streams, NamedProducers names) {
-  /** A server that was added on the other side of a split can be in any site. */
-  Collection<String> selectForServers(List<Long> servers) {
-    List<ServerInfo> known = servers.stream().map(roster::find).filter(Objects::nonNull).toList();
-    return known.size() < servers.size()
-        ? roster.getSites()
-        : known.stream().map(ServerInfo::site).toList();
+  /**
+   * A server that was added on the other side of a split can have had its second copies in any
+   * site. One that was still starting counts as a server of the site that it has named.
+   */
+  Collection<String> selectForServers(PreviousServers servers) {
+    Map<Long, String> sitesByServer = new HashMap<>();
+    servers.startingServers().stream()
+        .filter(server -> roster.getSites().contains(server.site()))
+        .forEach(server -> sitesByServer.put(server.id(), server.site()));
+    for (long id : servers.ids()) {
+      if (roster.find(id) instanceof ServerInfo server) {
+        sitesByServer.put(id, server.site());
+      } else if (!sitesByServer.containsKey(id)) {
+        return roster.getSites();
+      }
+    }
+    return sitesByServer.values();
   }
 
   /**

@@ -16,6 +16,7 @@ import io.meridel.core.stream.Stripes;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
@@ -161,7 +162,7 @@ public final class Publishing {
    * previousServers}, or null if this server refuses sends.
    */
   public void captureFrontierAfter(
-      List<Long> previousServers,
+      PreviousServers previousServers,
       Collection<Long> subjectHashes,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> callback) {
@@ -201,7 +202,7 @@ public final class Publishing {
         producer,
         context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)
             ? client.getUnknownPast()
-            : new UnknownPast(List.of(), 0),
+            : new UnknownPast(PreviousServers.NONE, 0),
         client::takeRequiredReplacement,
         session);
   }

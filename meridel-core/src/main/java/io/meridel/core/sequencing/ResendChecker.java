@@ -126,7 +126,11 @@ final class ResendChecker implements Publisher {
       siteCheck =
           publishing
               .getSiteChecks()
-              .startCheck(sites, lacksToken ? List.of() : unknownPast.servers(), this::wake);
+              .startCheck(
+                  sites,
+                  lacksToken ? List.of() : unknownPast.servers().ids(),
+                  unknownPast.servers().lastFrontier(),
+                  this::wake);
     }
     Frontier token = siteCheck.findToken();
     if (token != null) {

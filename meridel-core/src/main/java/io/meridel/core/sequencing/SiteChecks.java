@@ -30,6 +30,13 @@ final class SiteChecks {
   /** Each barrier blocks side streams, so the sessions of one interval share it. */
   private static final long BARRIER_INTERVAL_MICROS = Context.SECOND;
 
+  /** What the checks that share a barrier have in common. */
+  private record BarrierKey(List<String> sites, List<Long> servers, boolean hasLastFrontier) {
+    static BarrierKey create(ControlRecord.SiteBarrier barrier) {
+      return new BarrierKey(barrier.sites(), barrier.servers(), !barrier.lastFrontier().isEmpty());
+    }
+  }
+
   /** The wait of one session. */
   final class Check {
     private final long startedAtMicros = context.getNow();
@@ -39,10 +46,20 @@ final class SiteChecks {
     private final Set<Long> unknownServers;
     private final Runnable wake;
     private final Map<String, Frontier> frontiersBySite = new HashMap<>();
+
+    /** What the previous servers had delivered, and this server lacked at the start. */
+    private final Frontier lastFrontier;
+
+    /** The round for this server's site. It starts once {@link #lastFrontier} is delivered. */
+    private QueryRounds.@Nullable Round ownSiteRound;
+
     private boolean writingBarrier;
     private @Nullable Frontier token;
 
-    private Check(Set<String> sites, List<Long> previousServers, Runnable wake) {
+    private Check(
+        Set<String> sites, List<Long> previousServers, Frontier lastFrontier, Runnable wake) {
+      this.lastFrontier = streams.selectAbove(StreamState::getDelivered, lastFrontier);
+      this.ownSiteRound = this.lastFrontier.isEmpty() ? round : null;
       this.remainingSites = new TreeSet<>(sites);
       this.previousServers = previousServers;
       this.wake = wake;
@@ -62,6 +79,7 @@ final class SiteChecks {
           && (context.getAge(startedAtMicros) > Timing.MAX_MEMBER_LAG_MICROS
               || (round.isComplete(_ -> true)
                   && !hasAllAnswers()
+                  && remainingSites.stream().noneMatch(this::isOwnSite)
                   && remainingSites.stream().allMatch(site -> findFrontier(site) == null)));
     }
 
@@ -78,7 +96,23 @@ final class SiteChecks {
                     ServerInfo server = links.getRoster().find(id);
                     return server == null || remainingSites.contains(server.site());
                   })
-              .toList());
+              .toList(),
+          streams.selectAbove(StreamState::getDelivered, lastFrontier));
+    }
+
+    private boolean isOwnSite(String site) {
+      return site.equals(context.getSelf().site());
+    }
+
+    /** Answers from a component that lacks the last frontier are from the wrong side of a cut. */
+    private boolean hasDeliveredLastFrontier() {
+      return streams.covers(StreamState::getDelivered, lastFrontier);
+    }
+
+    private void startOwnSiteRound() {
+      if (ownSiteRound == null && hasDeliveredLastFrontier()) {
+        ownSiteRound = rounds.requestRound(this::isOwnSite);
+      }
     }
 
     /** The delivery of the answers can add a previous server to the roster. */
@@ -99,12 +133,13 @@ final class SiteChecks {
     }
 
     /**
-     * An app that stays in this site does not wait for its absent servers. In another site no
-     * server can answer for a silent one, since the second copy of its deliveries can be anywhere.
+     * An app that stays in this site does not wait for its absent servers, once this server has its
+     * last frontier. In another site no server can answer for a silent one, since the second copy
+     * of its deliveries can be anywhere.
      */
     private @Nullable Frontier collectFrontier(String site) {
-      if (site.equals(context.getSelf().site())) {
-        return round.findSiteFrontier(site, this::isFailedPreviousServer);
+      if (isOwnSite(site) && ownSiteRound != null) {
+        return ownSiteRound.findSiteFrontier(site, this::isFailedPreviousServer);
       }
       List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
       return servers.stream().allMatch(round::hasWholeAnswer)
@@ -133,6 +168,7 @@ final class SiteChecks {
 
     private boolean hasDeliveredAllAnswers() {
       return hasAllAnswers()
+          && hasDeliveredLastFrontier()
           && links.getRoster().getSites().stream()
               .map(site -> round.findSiteFrontier(site, _ -> true))
               .allMatch(
@@ -168,8 +204,9 @@ final class SiteChecks {
   }
 
   /** Runs {@code wake} at each tick, up to the one at which the check has its token. */
-  Check startCheck(Set<String> sites, List<Long> previousServers, Runnable wake) {
-    Check check = new Check(sites, previousServers, wake);
+  Check startCheck(
+      Set<String> sites, List<Long> previousServers, Frontier lastFrontier, Runnable wake) {
+    Check check = new Check(sites, previousServers, lastFrontier, wake);
     pendingChecks.add(check);
     return check;
   }
@@ -179,24 +216,35 @@ final class SiteChecks {
     if (pendingChecks.isEmpty()) {
       return;
     }
-    Map<ControlRecord.SiteBarrier, List<Check>> checksByBarrier = new LinkedHashMap<>();
+    Map<BarrierKey, List<Check>> checksByBarrier = new LinkedHashMap<>();
     for (Check check : List.copyOf(pendingChecks)) {
       check.addSitesOfKnownServers();
+      check.startOwnSiteRound();
       check.remainingSites.removeIf(check::isDelivered);
       if (check.remainingSites.isEmpty() || check.hasDeliveredAllAnswers()) {
         check.token = Frontier.EMPTY;
       } else if (check.needsBarrier()) {
-        checksByBarrier.computeIfAbsent(check.createBarrier(), _ -> new ArrayList<>()).add(check);
+        checksByBarrier
+            .computeIfAbsent(BarrierKey.create(check.createBarrier()), _ -> new ArrayList<>())
+            .add(check);
       }
       check.wake.run();
     }
     pendingChecks.removeIf(check -> check.token != null);
     if (canWrite && context.getAge(barrierWrittenAtMicros) >= BARRIER_INTERVAL_MICROS) {
-      checksByBarrier.forEach(this::writeBarrier);
+      checksByBarrier.values().forEach(this::writeBarrier);
     }
   }
 
-  private void writeBarrier(ControlRecord.SiteBarrier barrier, List<Check> checks) {
+  /** The barrier has the latest of the last frontiers of {@code checks}. */
+  private void writeBarrier(List<Check> checks) {
+    ControlRecord.SiteBarrier barrier =
+        checks.stream()
+            .map(Check::createBarrier)
+            .reduce(
+                (first, second) ->
+                    second.lastFrontier().covers(first.lastFrontier()) ? second : first)
+            .orElseThrow();
     barrierWrittenAtMicros = context.getNow();
     checks.forEach(check -> check.writingBarrier = true);
     sideStreams.writeBarrier(

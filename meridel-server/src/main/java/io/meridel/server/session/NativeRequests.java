@@ -9,6 +9,7 @@ import io.meridel.server.security.Permissions;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
@@ -158,15 +159,18 @@ final class NativeRequests {
               id,
               () -> services.queries.findLastSequence(name.bindToUser(user)),
               sequence -> new ServerFrame.LastSequence(id, sequence));
-      case ClientFrame.GetCurrentFrontier(long id, List<Long> subjectHashes, long firstServer) ->
+      case ClientFrame.GetCurrentFrontier(
+              long id,
+              List<Long> subjectHashes,
+              PreviousServers firstServer) ->
           runQuery(
               id,
               () ->
                   services.queries.findCurrentFrontier(
                       subjectHashes,
-                      firstServer == services.getConfig().server().computeId()
-                          ? List.of()
-                          : List.of(firstServer)),
+                      firstServer.ids().contains(services.getConfig().server().computeId())
+                          ? PreviousServers.NONE
+                          : firstServer),
               frontier -> new ServerFrame.CurrentFrontier(id, frontier));
       case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
           runQuery(

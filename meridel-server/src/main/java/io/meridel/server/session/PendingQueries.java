@@ -8,7 +8,7 @@ import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
@@ -83,12 +83,12 @@ final class PendingQueries implements NodeListener {
 
   /** Fails while this server is catching up, so that the client asks another one. */
   CompletableFuture<Frontier> findCurrentFrontier(
-      List<Long> subjectHashes, List<Long> previousServers) {
+      List<Long> subjectHashes, PreviousServers previousServers) {
     CompletableFuture<Frontier> result = new CompletableFuture<>();
     loop.execute(
         () -> {
           Frontier frontier = loop.getNode().findCurrentFrontier(subjectHashes);
-          if (frontier == null || previousServers.stream().allMatch(id -> id == Ids.NONE)) {
+          if (frontier == null || previousServers.isEmpty()) {
             completeOrFail(result, frontier, "this server is catching up");
           } else {
             loop.getNode()

@@ -14,6 +14,7 @@ import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.UnknownPast;
@@ -242,7 +243,8 @@ class MqttPublishTest {
 
     List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
     assertThat(pasts)
-        .containsExactly(UnknownPast.DEFAULT, UnknownPast.DEFAULT, new UnknownPast(List.of(), 0));
+        .containsExactly(
+            UnknownPast.DEFAULT, UnknownPast.DEFAULT, new UnknownPast(PreviousServers.NONE, 0));
   }
 
   @Test

@@ -342,7 +342,7 @@ public final class SimulatedClient {
     if (!server.equals(contactServer) || incarnation != contactIncarnation) {
       contactServer = server;
       contactIncarnation = incarnation;
-      state.setServer(server.getName());
+      state.setServer(server.getName(), server.getInfo().site());
     }
   }
 

@@ -176,6 +176,106 @@ class ResendScenarioTest {
     assertUndelivered(release, side);
   }
 
+  /** The hold is later than the client's last frontier, and is the last batch to cross the cut. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverAcrossACutInsideASiteFollowsAHoldAfterTheLastFrontier(boolean firstServerReturns) {
+    Scenario sites = new Scenario(2, 4);
+    List<SimulatedServer> site = sites.simulation.getSite(1);
+    SimulatedServer first = site.getFirst();
+    List<SimulatedServer> side = site.subList(2, 4);
+    sites.simulation.getSite(2).forEach(SimulatedServer::kill);
+    Runnable heal = sites.isolate(side);
+    sites.runFor(5 * SECOND);
+    SimulatedClient holder = sites.simulation.addClient(first);
+    sites.publishAndWait(holder);
+    SimulatedClient client = sites.simulation.addClient(first);
+    client.refreshFrontier();
+    SentMessage hold = sites.publishAndWait(holder);
+    SentMessage release = client.publish();
+    first.kill();
+    client.moveTo(side.getFirst());
+    sites.runFor(5 * SECOND);
+    assertThat(release.isHeld()).isTrue();
+    if (firstServerReturns) {
+      first.start();
+    }
+
+    checkOrderWithLateHold(sites, heal, hold, release, side);
+  }
+
+  @Test
+  void failoverFollowsASecondCopyAtAServerThatTheLastFrontierAdds() {
+    Settings settings = new Settings(List.of(1, 2));
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer first = sites.getServer("site1-1");
+    List<SimulatedServer> side = sites.simulation.getSite(2);
+    Runnable heal = sites.isolate(side);
+    SimulatedServer added = sites.simulation.addServer(first);
+    added.start();
+    sites.runFor(2 * SECOND);
+    SimulatedCommand.addServer(sites.simulation, first, added).await();
+    sites.runFor(2 * SECOND);
+    SimulatedClient client = sites.simulation.addClient(first);
+    client.refreshFrontier();
+    SentMessage hold = sites.publishAndWait(sites.simulation.addClient(first));
+    SentMessage release = client.publish();
+    client.moveTo(side.getFirst());
+    sites.runFor(5 * SECOND);
+
+    checkOrderWithLateHold(sites, heal, hold, release, side);
+  }
+
+  private static void checkOrderWithLateHold(
+      Scenario sites,
+      Runnable heal,
+      SentMessage hold,
+      SentMessage release,
+      List<SimulatedServer> side) {
+    Runnable forward =
+        sites.network.dropFrames(
+            (receiver, frame) ->
+                side.contains(receiver)
+                    && frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().stream() == hold.stream
+                    && transfer.batch().header().computeLastSequence() >= hold.streamSequence);
+    heal.run();
+    sites.runFor(8 * SECOND);
+    forward.run();
+    sites.waitForDelivery(release, side, 20 * SECOND);
+    for (SimulatedSubscriber subscriber : sites.getSubscribers(side)) {
+      assertThat(subscriber.getDeliveries())
+          .map(SimulatedSubscriber.Delivery::message)
+          .as("the order of the hold and the release")
+          .containsSubsequence(hold, release);
+    }
+  }
+
+  /** Two servers of the site are absent, so only the last frontier shows that there is no cut. */
+  @Test
+  void failoverInsideAnIsolatedSiteWaitsForALateLastFrontierAndIsNotHeld() {
+    Scenario sites = new Scenario(2, 4);
+    List<SimulatedServer> site = sites.simulation.getSite(1);
+    SimulatedServer next = site.get(1);
+    site.getLast().kill();
+    sites.isolate(site);
+    sites.runFor(5 * SECOND);
+    Runnable forward =
+        sites.network.dropFrames(
+            (receiver, frame) -> receiver == next && frame instanceof ReplicationFrame.Transfer);
+    SimulatedClient client = sites.simulation.addClient(site.getFirst());
+    sites.publishAndWait(sites.simulation.addClient(site.getFirst()));
+    client.refreshFrontier();
+    SentMessage message = client.publish();
+    site.getFirst().kill();
+    client.moveTo(next);
+    sites.simulation.schedule(300 * MILLISECOND, forward);
+
+    sites.waitForDelivery(message, List.of(next), 2 * SECOND);
+    assertThat(message.isHeld()).isFalse();
+  }
+
   @Test
   void failoverToALaggingSiteWaitsAndIsNotHeld() {
     checkFailoverToLaggingSite();
@@ -364,6 +464,27 @@ class ResendScenarioTest {
     client.moveTo(member);
 
     sites.waitForDelivery(message, List.of(member), SECOND);
+  }
+
+  /** The client's last frontier is from before its server was ready. */
+  @Test
+  void failoverFollowsAServerThatHasJustBecomeReady() {
+    splitSites();
+    SimulatedServer first = north.getFirst();
+    first.kill();
+    first.start();
+    assertThat(first.getNode().isServing()).isFalse();
+    SimulatedClient client = addClient("site1-1");
+    client.refreshFrontier();
+    scenario.simulation.waitUntil("the server is ready", 10 * SECOND, first.getNode()::isServing);
+    publishHold(addClient("site1-1"));
+    first.pause();
+
+    SentMessage release = sendRetained(client, true);
+    client.moveTo(south.getFirst());
+    waitForOutcomes(client);
+
+    assertUndelivered(release, south);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.meridel.wire.Codec;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
@@ -83,13 +84,12 @@ public sealed interface ClientFrame {
    * runs before their first transmission. A session has one such query at a time.
    *
    * @param subjectHashes {@link RetainedBlocks#hashSubject} of the runs' retained messages
-   * @param previousServers the ids of the other servers at which the app published those runs
+   * @param previousServers the other servers at which the app published those runs
    */
   @Tag(62)
-  record GetFrontier(long session, List<Long> subjectHashes, List<Long> previousServers)
+  record GetFrontier(long session, List<Long> subjectHashes, PreviousServers previousServers)
       implements ClientFrame {
     public GetFrontier {
-      UnknownPast.checkServerCount(previousServers);
       checkSubjectHashes(subjectHashes);
     }
   }
@@ -97,10 +97,10 @@ public sealed interface ClientFrame {
   /**
    * Asks for the same frontier outside a session. {@link ServerFrame.CurrentFrontier} follows.
    *
-   * @param firstServer the id of the client's server at the app's call
+   * @param firstServer the client's server at the app's call
    */
   @Tag(63)
-  record GetCurrentFrontier(long id, List<Long> subjectHashes, long firstServer)
+  record GetCurrentFrontier(long id, List<Long> subjectHashes, PreviousServers firstServer)
       implements ClientFrame {
     public GetCurrentFrontier {
       checkSubjectHashes(subjectHashes);
