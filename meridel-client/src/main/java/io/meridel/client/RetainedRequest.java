@@ -25,6 +25,9 @@ final class RetainedRequest implements Exchange {
   private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
   private final CompletableFuture<Frontier> cursor = new CompletableFuture<>();
 
+  /** The first server's view. The next server may have left it because it is behind. */
+  private List<Long> viewMembers = List.of();
+
   /** The most pages that one connection has delivered. */
   private volatile int maxPageCount;
 
@@ -69,11 +72,16 @@ final class RetainedRequest implements Exchange {
   @Override
   public ClientFrame createOpeningFrame(long id) {
     pages.clear();
-    return new ClientFrame.GetRetained(id, filters);
+    ClientFrame.GetRetained request = new ClientFrame.GetRetained(id, filters);
+    return viewMembers.isEmpty() ? request : new ClientFrame.RepeatRetained(request, viewMembers);
   }
 
   @Override
   public boolean onReply(ServerFrame.Reply reply, ByteBuffer frameBuffer) {
+    if (reply instanceof ServerFrame.RetainedView view) {
+      viewMembers = viewMembers.isEmpty() ? view.members() : viewMembers;
+      return false;
+    }
     ServerFrame.RetainedValues values =
         Exchange.requireType(reply, ServerFrame.RetainedValues.class);
     pages.add(values.page());

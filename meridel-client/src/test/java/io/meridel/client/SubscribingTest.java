@@ -78,6 +78,22 @@ class SubscribingTest {
   }
 
   @Test
+  void aRepeatedStateRequestNamesTheFirstView() throws Exception {
+    CompletableFuture<RetainedState> state =
+        CompletableFuture.supplyAsync(() -> client.getRetainedState("#"));
+    long id = server.takeFrame(ClientFrame.GetRetained.class).id();
+    for (List<Long> members : List.of(List.of(1L, 2L), List.of(2L))) {
+      server.sendFrame(new ServerFrame.RetainedView(id, members));
+      server.sendFrame(new ServerFrame.Failure(id, ErrorCode.UNAVAILABLE, "behind"));
+      assertThat(server.takeFrame(ClientFrame.RepeatRetained.class).viewMembers())
+          .containsExactly(1L, 2L);
+    }
+    server.sendFrame(new ServerFrame.RetainedValues(id, true, START, createPage("a", 9)));
+
+    assertThat(state.get().messages()).hasSize(1);
+  }
+
+  @Test
   void aStateThatIsInterruptedStartsAgainAndArrivesInCausalOrder() throws Exception {
     CompletableFuture<ClientSubscription> subscription =
         CompletableFuture.supplyAsync(

@@ -8,8 +8,10 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -88,9 +90,24 @@ public final class ComponentBarrier {
     addWaiter(new Waiter(context.getNow(), sites, false, action));
   }
 
-  /** Like {@link #add} for the members of the view, so it does not wait for a merge. */
-  public void addForView(Consumer<Boolean> action) {
-    addWaiter(new Waiter(context.getNow(), _ -> true, true, action));
+  /**
+   * Like {@link #add} for the members of the view, so it does not wait for a merge. It then waits
+   * for the sites of those {@code previousMembers} that the view lacks now.
+   */
+  public void addForView(List<Long> previousMembers, Consumer<Boolean> action) {
+    Set<String> previousSites = rounds.selectSitesOutsideView(previousMembers);
+    addWaiter(
+        new Waiter(
+            context.getNow(),
+            _ -> true,
+            true,
+            passed -> {
+              if (passed && !previousSites.isEmpty()) {
+                add(previousSites::contains, action);
+              } else {
+                action.accept(passed);
+              }
+            }));
   }
 
   boolean isInView(long server) {

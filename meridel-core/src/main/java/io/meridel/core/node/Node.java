@@ -134,8 +134,13 @@ public interface Node {
    */
   void awaitComponent(Consumer<Boolean> action);
 
-  /** Like {@link #awaitComponent} for the sites of the view, so it does not wait for a merge. */
-  void awaitViewSites(Consumer<Boolean> action);
+  /**
+   * Like {@link #awaitComponent} for the members of the view, so it does not wait for a merge. It
+   * also waits for the sites of those {@code previousMembers} that are outside the view.
+   */
+  void awaitViewSites(List<Long> previousMembers, Consumer<Boolean> action);
+
+  List<Long> getViewMembers();
 
   RetainedSource getRetained();
 

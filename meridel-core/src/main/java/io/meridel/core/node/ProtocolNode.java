@@ -355,8 +355,13 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public void awaitViewSites(Consumer<Boolean> action) {
-    parts.barrier.addForView(action);
+  public void awaitViewSites(List<Long> previousMembers, Consumer<Boolean> action) {
+    parts.barrier.addForView(previousMembers, action);
+  }
+
+  @Override
+  public List<Long> getViewMembers() {
+    return List.copyOf(parts.view.getMembers());
   }
 
   @Override

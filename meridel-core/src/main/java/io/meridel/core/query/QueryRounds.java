@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,6 +226,15 @@ public final class QueryRounds {
 
   public boolean isInView(long server) {
     return view.contains(server);
+  }
+
+  /** Returns the sites of those {@code servers} that are in the roster and not in the view. */
+  public Set<String> selectSitesOutsideView(List<Long> servers) {
+    Roster roster = links.getRoster();
+    return servers.stream()
+        .filter(server -> roster.contains(server) && !view.contains(server))
+        .map(server -> roster.describeMember(server).site())
+        .collect(Collectors.toSet());
   }
 
   public void onMessage(Endpoint origin, QueryMessage message) {

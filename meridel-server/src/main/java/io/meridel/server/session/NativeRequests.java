@@ -3,7 +3,6 @@ package io.meridel.server.session;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.core.node.Node;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.DurableIdentity;
@@ -137,7 +136,9 @@ final class NativeRequests {
                       new DurableSubscriptions.Resumption(
                           identity, attachmentNumber, checkToken(skipped), acknowledged)));
       case ClientFrame.GetRetained request ->
-          beginRequest(request.id(), () -> sendRetained(request));
+          beginRequest(request.id(), () -> sendRetained(request, List.of()));
+      case ClientFrame.RepeatRetained(ClientFrame.GetRetained request, List<Long> viewMembers) ->
+          beginRequest(request.id(), () -> sendRetained(request, viewMembers));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
           runQuery(
@@ -260,7 +261,7 @@ final class NativeRequests {
             .toList();
   }
 
-  private void sendRetained(ClientFrame.GetRetained request) {
+  private void sendRetained(ClientFrame.GetRetained request, List<Long> previousMembers) {
     SessionException.checkLimit(
         "filters in a request",
         request.filters().size(),
@@ -268,12 +269,20 @@ final class NativeRequests {
     List<SubjectFilter> filters = parseFilters(request.filters());
     long id = request.id();
     reserveRequest(id);
-    chargeRequest(id, RequestBytes.estimateFilters(filters));
+    chargeRequest(
+        id, RequestBytes.estimateFilters(filters) + RequestBytes.estimateServers(previousMembers));
     awaitResult(
         id,
         services
             .queries
-            .awaitBarrier(Node::awaitViewSites)
+            .awaitBarrier(
+                (node, action) -> {
+                  if (protocolVersion >= 3) {
+                    ServerFrame view = new ServerFrame.RetainedView(id, node.getViewMembers());
+                    executor.execute(() -> output.send(view));
+                  }
+                  node.awaitViewSites(previousMembers, action);
+                })
             .thenCompose(_ -> services.readRetainedSnapshot()),
         snapshot -> {
           RetainedTransfer transfer =

@@ -18,6 +18,8 @@ final class RequestBytes {
 
   private static final int TOKEN_ENTRY_BYTES = 4 * Long.BYTES;
 
+  private static final int BOXED_ID_BYTES = 32;
+
   private RequestBytes() {}
 
   static long estimateFrame(ClientFrame request) {
@@ -26,6 +28,10 @@ final class RequestBytes {
 
   static long estimateCursor(Frontier cursor) {
     return subtractAllowance((long) TOKEN_ENTRY_BYTES * cursor.size());
+  }
+
+  static long estimateServers(List<Long> ids) {
+    return subtractAllowance((long) BOXED_ID_BYTES * ids.size());
   }
 
   static long estimateFilters(List<SubjectFilter> filters) {

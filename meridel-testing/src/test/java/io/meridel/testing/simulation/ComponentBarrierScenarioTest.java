@@ -45,6 +45,7 @@ class ComponentBarrierScenarioTest {
                   reader
                       .getNode()
                       .awaitViewSites(
+                          List.of(),
                           passed -> results.add(passed && reader.getNode().hasDelivered(token))));
     }
     scenario.runFor(SECOND / 2);
@@ -70,7 +71,7 @@ class ComponentBarrierScenarioTest {
     List<Boolean> results = new ArrayList<>();
     for (SimulatedServer reader : others) {
       Objects.requireNonNull(reader.getProcess())
-          .execute(() -> reader.getNode().awaitViewSites(results::add));
+          .execute(() -> reader.getNode().awaitViewSites(List.of(), results::add));
     }
     scenario.runFor(SECOND);
 
@@ -99,7 +100,7 @@ class ComponentBarrierScenarioTest {
     scenario.runFor(queriesLost ? 2 * SECOND : 0);
     assertThat(isInView(reader, writer)).isTrue();
     List<Boolean> results = new ArrayList<>();
-    repeatBarrier(reader, () -> results.add(reader.getNode().hasDelivered(token)));
+    repeatBarrier(reader, List.of(), () -> results.add(reader.getNode().hasDelivered(token)));
     scenario.runFor(8 * SECOND);
     assertThat(isInView(reader, writer)).isFalse();
     restore.run();
@@ -108,23 +109,54 @@ class ComponentBarrierScenarioTest {
     assertThat(results).containsExactly(true);
   }
 
+  /** The client repeats its request at a server that has left the first server's view since. */
+  @ParameterizedTest
+  @CsvSource({"site1-2, false", "site1-2, true", "site2-1, false"})
+  void barrierAtTheNextServerCoversTheViewOfTheFirstServer(String writerName, boolean cut) {
+    Scenario scenario = new Scenario(2, 3);
+    SimulatedServer reader = scenario.getServer("site2-2");
+    SimulatedServer writer = scenario.getServer(writerName);
+    Runnable restore =
+        scenario.network.dropFrames(
+            (receiver, frame) -> receiver == reader && frame instanceof ReplicationFrame.Transfer);
+    scenario.publishAndWait(scenario.simulation.addClient(writer));
+    Frontier token = writer.getNode().getDelivered();
+    List<Long> firstView = scenario.getServer("site2-3").getNode().getViewMembers();
+    scenario.startTraffic(List.of(writer), 50);
+    scenario.runFor(8 * SECOND);
+    assertThat(isInView(reader, writer)).isFalse();
+    if (cut) {
+      scenario.isolate(List.of(reader));
+    }
+    List<Boolean> results = new ArrayList<>();
+    repeatBarrier(reader, firstView, () -> results.add(reader.getNode().hasDelivered(token)));
+    scenario.runFor(8 * SECOND);
+    restore.run();
+    // The reader has backed off its requests while their transfers were dropped.
+    scenario.simulation.waitUntil("the barrier passes", 60 * SECOND, () -> !results.isEmpty());
+
+    assertThat(results).as("whether the state has the hold").containsExactly(!cut);
+  }
+
   private static boolean isInView(SimulatedServer reader, SimulatedServer member) {
     return reader.getStatus().view().members().contains(member.getName());
   }
 
   /** Repeats a failed request, as the client does. */
-  private static void repeatBarrier(SimulatedServer reader, Runnable onPassed) {
+  private static void repeatBarrier(
+      SimulatedServer reader, List<Long> previousMembers, Runnable onPassed) {
     Objects.requireNonNull(reader.getProcess())
         .execute(
             () ->
                 reader
                     .getNode()
                     .awaitViewSites(
+                        previousMembers,
                         passed -> {
                           if (passed) {
                             onPassed.run();
                           } else {
-                            repeatBarrier(reader, onPassed);
+                            repeatBarrier(reader, previousMembers, onPassed);
                           }
                         }));
   }

@@ -288,6 +288,18 @@ class ResendScenarioTest {
     assertThat(oracle.readState(south.getFirst())).as("the state after the release").isEmpty();
   }
 
+  @Test
+  @ExpectedFailure(bug = "barrierfix-2", message = "the state after the heal")
+  void failoverAcrossASplitRemovesAHoldAfterTheLastFrontier() {
+    Runnable heal = splitSites();
+    publishHold(addClient("site1-1"));
+    publishAcrossSites();
+    north.getFirst().start();
+    heal.run();
+
+    assertThat(finish()).as("the state after the heal").isEmpty();
+  }
+
   private void checkFailoverToLaggingSite() {
     Runnable forward =
         scenario.network.dropFrames(

@@ -204,7 +204,7 @@ class RetainedScenarioTest {
     Map<String, Boolean> results = new HashMap<>();
     Node node = scenario.getServer("site1-1").getNode();
     node.awaitComponent(passed -> results.put("component", passed));
-    node.awaitViewSites(passed -> results.put("view", passed));
+    node.awaitViewSites(List.of(), passed -> results.put("view", passed));
     scenario.runFor(4 * SECOND);
     assertThat(results).isEqualTo(Map.of("component", false, "view", true));
   }

@@ -201,6 +201,13 @@ public sealed interface ClientFrame {
   @Tag(60)
   record GetRetained(long id, List<String> filters) implements ClientFrame {}
 
+  /**
+   * Repeats {@code request} in another connection. The state also covers what the reachable ones of
+   * {@code viewMembers}, from the first {@link ServerFrame.RetainedView}, have acknowledged.
+   */
+  @Tag(68)
+  record RepeatRetained(GetRetained request, List<Long> viewMembers) implements ClientFrame {}
+
   /** Adds to the credit of subscription {@code id}. */
   @Tag(5)
   record Credit(long id, int bytes) implements ClientFrame {}

@@ -258,6 +258,10 @@ public sealed interface ServerFrame {
     }
   }
 
+  /** The ids of the view's members at a state request. It precedes the other replies. */
+  @Tag(68)
+  record RetainedView(long id, List<Long> members) implements ServerFrame, Reply {}
+
   /**
    * An encoded {@code RetainedPage}. The pages up to the {@code last} one are the retained state
    * after exactly the messages that {@code cursor} covers. Only that page has the cursor.
