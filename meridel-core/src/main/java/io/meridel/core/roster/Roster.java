@@ -120,7 +120,7 @@ public final class Roster {
   public List<Long> selectRetired(List<Long> servers, String site) {
     return servers.stream()
         .filter(this::isRetired)
-        .filter(server -> find(server) instanceof ServerInfo info && info.site().equals(site))
+        .filter(server -> known.containsKey(server) && describeMember(server).site().equals(site))
         .toList();
   }
 

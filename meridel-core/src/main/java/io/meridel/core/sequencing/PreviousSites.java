@@ -25,7 +25,8 @@ record PreviousSites(Context context, Roster roster, StreamTable streams, NamedP
         .filter(server -> roster.getSites().contains(server.site()))
         .forEach(server -> sitesByServer.put(server.id(), server.site()));
     for (long id : servers.ids()) {
-      if (roster.find(id) instanceof ServerInfo server) {
+      ServerInfo server = roster.find(id);
+      if (server != null) {
         sitesByServer.put(id, server.site());
       } else if (!sitesByServer.containsKey(id)) {
         return roster.getSites();
