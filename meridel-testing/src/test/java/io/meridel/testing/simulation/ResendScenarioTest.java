@@ -845,6 +845,45 @@ class ResendScenarioTest {
     assertThat(finish()).isEqualTo(Map.of("track/8", List.of(unrelated)));
   }
 
+  /** The hold is never acknowledged, since its second copy does not arrive. */
+  @Test
+  @ExpectedFailure(bug = "simulation-3", message = "the deletion is delivered")
+  void deletionDoesNotWaitForAValueThatOnlyADestroyedServerHad() {
+    Runnable heal = splitSites();
+    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
+    List<Long> writerIds = new ArrayList<>();
+    Runnable forward =
+        scenario.network.dropFrames(
+            (_, frame) ->
+                frame instanceof ReplicationFrame.Transfer transfer
+                    && transfer.batch().header().sideStream()
+                    && writerIds.add(transfer.batch().header().sequencer()));
+    SimulatedClient holder = addClient("site2-1");
+    holder.observe(cause, cause.getToken());
+    SentMessage hold = sendRetained(holder, false);
+    scenario.runFor(SECOND);
+    holder.suspend();
+    assertThat(hold.isStored()).isFalse();
+    List<SimulatedServer> servers =
+        south.getFirst().getInfo().computeId() == writerIds.getFirst() ? south : south.reversed();
+    SimulatedServer writer = servers.getFirst();
+    scenario.isolate(List.of(writer));
+    restartServers(south);
+    forward.run();
+    heal.run();
+    scenario.runFor(5 * SECOND);
+
+    SimulatedClient client = scenario.simulation.addClient(servers);
+    SentMessage release = publishRelease(client);
+    writer.destroy();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(release.isStored()).isTrue();
+    assertThat(scenario.hasReceived(scenario.getSubscriber(servers.getLast()), release))
+        .as("the deletion is delivered")
+        .isTrue();
+  }
+
   @Test
   void valueDoesNotWaitForAHeldValueOfItsSubject() {
     publishValueBesideHeldValue();
