@@ -3,6 +3,7 @@ package io.meridel.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.server.session.SessionConfig;
 import io.meridel.wire.ServerInfo;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,15 @@ class ClusterConfigTest {
     assertThat(second.settings().logBudget().bytes()).isEqualTo(3L << 29);
     assertThat(second.settings().compression()).isEqualTo("zstd");
     assertThat(second.getServerInfo()).isEqualTo(new ServerInfo("b", "north", "[::1]:3"));
+  }
+
+  @Test
+  void largeFiltersGetAnEighthOfTheHeapWhateverTheCoreCount() throws IOException {
+    Path file = writeFile(VALID);
+    for (String server : List.of("a", "b")) {
+      assertThat(SessionConfig.from(LocalConfig.read(file, server)).requestBytes())
+          .isEqualTo(Runtime.getRuntime().maxMemory() / 8);
+    }
   }
 
   @Test

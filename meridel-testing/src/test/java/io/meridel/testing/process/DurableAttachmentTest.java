@@ -106,7 +106,7 @@ class DurableAttachmentTest {
     }
   }
 
-  private static void sendFrames(Socket socket, ClientFrame... frames) throws IOException {
+  static void sendFrames(Socket socket, ClientFrame... frames) throws IOException {
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     for (ClientFrame frame : frames) {
@@ -118,7 +118,7 @@ class DurableAttachmentTest {
   }
 
   /** Skips the frames of other types. */
-  private static <T> T receiveFrame(Socket socket, Class<T> type) throws IOException {
+  static <T> T receiveFrame(Socket socket, Class<T> type) throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
     while (true) {
       ServerFrame frame = ServerFrame.CODEC.decode(input.readNBytes(input.readInt()));

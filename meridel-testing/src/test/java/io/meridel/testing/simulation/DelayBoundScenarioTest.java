@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults under which P6, P7 and P10 must hold, since processors, disks and links have room. */
 class DelayBoundScenarioTest {
@@ -190,6 +192,54 @@ class DelayBoundScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "time-6", message = "P6: site2-2 got \\d+ of \\d+ messages after 1000 ms")
+  void shortCutDuringMergeDelaysNothingAfterItsHeal() {
+    Scenario scenario = new Scenario(3, 3);
+    SimulatedClient client = startMergeOverNarrowLinks(scenario);
+
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(2500 * MILLISECOND);
+    heal.run();
+    scenario.runFor(3 * SECOND);
+
+    checkLatency(scenario, client, "site2-2", 3 * SECOND);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "barrierfix-5",
+      message = "timeout after 2000 ms waiting until .* deliver message 2")
+  void failoverToAnotherSiteIsPromptWhileAFurtherServerIsAbsent() {
+    Scenario scenario = new Scenario(2, 3);
+    scenario.getServer("site1-3").kill();
+    scenario.runFor(5 * SECOND);
+    SimulatedServer failed = scenario.getServer("site1-1");
+    SimulatedServer next = scenario.getServer("site2-1");
+    SimulatedClient client = scenario.simulation.addClient(failed);
+    scenario.waitForDelivery(scenario.publishAndWait(client), List.of(next), SECOND);
+    scenario.runFor(SECOND);
+    failed.kill();
+
+    SentMessage message = client.publish();
+    client.moveTo(next);
+
+    scenario.waitForDelivery(message, List.of(next), 2 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clusterWithSlowDisksRecoversFromASplit(boolean pacedMerges) {
+    checkRecoveryWithSlowDisks(pacedMerges, 1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @ExpectedFailure(bug = "K29", message = "no recovery in \\d+ s: site1-1 has delivered")
+  void clusterWithSlowDisksAndTinyCachesRecoversFromASplit(boolean pacedMerges) {
+    checkRecoveryWithSlowDisks(pacedMerges, 8 << 10);
+  }
+
+  @Test
   void startOfBulkPublisherDelaysNoLightApp() {
     for (int offsetMillis = 0; offsetMillis < 1000; offsetMillis += 200) {
       Scenario scenario = new Scenario(3, 2);
@@ -205,6 +255,29 @@ class DelayBoundScenarioTest {
 
       scenario.checkLatency(apps, List.of(scenario.getSubscriber(server)), interval, 1000);
     }
+  }
+
+  /** Uses settings that random runs draw, and their check of recovery. */
+  private static void checkRecoveryWithSlowDisks(boolean pacedMerges, long cacheBytes) {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.pacedMerges = pacedMerges;
+    settings.cacheBytes = cacheBytes;
+    settings.maxDiskLatencyMicros = 20 * MILLISECOND;
+    Scenario scenario = new Scenario(settings);
+    Simulation simulation = scenario.simulation;
+    for (SimulatedServer server : simulation.getServers()) {
+      simulation.addSubscriber(server, false);
+      simulation.addSubscriber(server, false);
+    }
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    for (int site = 1; site <= 2; site++) {
+      scenario.startTraffic(simulation.getSite(site).getFirst(), 150, 1, 200);
+    }
+    scenario.runFor(5 * SECOND);
+
+    heal.run();
+
+    new RecoveryCheck(simulation).run();
   }
 
   /** Offers 1.6 Mbit/s, with 1 Mbit/s to site 1 and {@code bytesPerSecond} to the other sites. */

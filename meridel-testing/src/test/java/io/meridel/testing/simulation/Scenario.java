@@ -20,6 +20,9 @@ import java.util.function.Predicate;
  * {@code meridel.trace} prints the events of a {@link Trace.Level}.
  */
 final class Scenario {
+  /** If bound, it replaces the system property {@code meridel.seed}. */
+  static final ScopedValue<Long> SEED = ScopedValue.newInstance();
+
   private static final long MISSING = Long.MAX_VALUE;
 
   final Simulation simulation;
@@ -38,7 +41,7 @@ final class Scenario {
   Scenario(Settings settings, Predicate<SimulatedServer> hasSubscriber) {
     settings.traceLevel =
         Trace.Level.valueOf(System.getProperty("meridel.trace", "off").toUpperCase(Locale.ROOT));
-    simulation = new Simulation(Long.getLong("meridel.seed", 1), settings);
+    simulation = new Simulation(SEED.orElse(Long.getLong("meridel.seed", 1)), settings);
     network = simulation.getNetwork();
     simulation.startCluster();
     simulation.getServers().stream()
