@@ -38,3 +38,6 @@ A stream stays on its detour while the preferred link is full and the detour has
 ## Tests
 
 `UnusedTransferScenarioTest`. Without the fix, its link carries up to 4.1 MB for 1.4 MB of messages, and 8 of 12 seeds fail.
+
+`DelayBoundScenarioTest.clusterWithSlowDisksAndTinyCachesRecoversFromASplit` is expected to fail, with and without pacing. The same runs pass with a cache of 1 MiB.
+It is scripted, since any change of the protocol moves the failing seeds, and it does not show the changes of parents of seed 740176.

@@ -1,4 +1,4 @@
-# K39, K40, K41, K42: tests that depend on the seed, or were weakened (open)
+# K39, K40, K41, K42: tests that depend on the seed (open), or were weakened
 
 ## Symptom
 
@@ -8,7 +8,7 @@ the tests tagged `long` (K42).
 
 ## Done
 
-K40 and K42 are in [the review](fault-test-review.md#changes-since-020-and-the-remaining-weakened-tests-k40).
+K40 and K42 are in [the review](fault-test-review.md#changes-since-020-and-the-remaining-weakened-tests-k40), and K41 has [its own file](K41-audit-exemptions.md).
 
 | Test | Cause | State |
 |---|---|---|
@@ -24,8 +24,9 @@ These pass at their own seed. None of their failures lost or misordered a messag
 
 | Test | Failed seeds | Cause |
 |---|---|---|
-| `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 1 of 3, with a ratio of 1.28 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
-| `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 1 of 8 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
-| `absentServerCatchesUpInsideItsOwnSite` | 1 of 8 | Hashing [11 chunks to four servers](exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
+| `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 2 of 6, with ratios of 1.27 and 1.34 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
+| `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 3 of 32 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
+| `absentServerCatchesUpInsideItsOwnSite` | 3 of 24 | Hashing [11 chunks to four servers](exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
 
-Nothing was done about K41.
+`SeedVariationScenarioTest` has an expected failure for each, which searches for a failing seed. At a further one of the 24 seeds, the last test
+passed with its rule disabled, where it requires a violation.

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by an independent tester of the client, a model. 29 of 100 subscribers stopped with no error (3a), and the command exited with 0 after 6,067 of 10,000 messages (3b).
+Found by an independent tester of the client, a model. 29 of 100 subscribers stopped with no error (client-3a), and the command exited with 0 after 6,067 of 10,000 messages (client-3b).
 
 ## Cause
 

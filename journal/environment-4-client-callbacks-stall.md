@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by an independent tester of the environment, a model. 3 of 20 messages (4a) or 1 of 20 (4b) arrived, with no error and no more outcomes.
+Found by an independent tester of the environment, a model. 3 of 20 messages (environment-4a) or 1 of 20 (environment-4b) arrived, with no error and no more outcomes.
 
 ## Cause
 

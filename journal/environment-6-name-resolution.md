@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Found by an independent tester of the environment, a model. 100 of 450 messages had no outcome (6a), and a name with a dead first address never connected (6b).
+Found by an independent tester of the environment, a model. 100 of 450 messages had no outcome (environment-6a), and a name with a dead first address never connected (environment-6b).
 
 ## Cause
 

@@ -475,33 +475,49 @@ A model that had written none of these changes read their complete diffs against
 ## The last changes of 0.3.0
 
 An independent reviewer, a model, read the changes to existing tests, oracles and checkers since commits 548de096 and efd608a7, and changed no test.
-"Fails" and "passes" are single runs against commit 4daa2c4e. All other verdicts come from reading.
+A second model, which had written none of the changes either, then restored what had become weaker, and checked the restorations of others.
+
+### Weaker, and restored
+
+| Test | What it had lost | State |
+|---|---|---|
+| `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` | Its load starts only after the stall timeout, so its subscriber is never [protected](K7-reading-subscriber-trimmed.md). | `subscriberThatHasJustStalledBlocksNoSend` has no such wait, on three and five servers. It is an expected failure of K7. |
+| `ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber` | The check of P6 | `slowReadDelaysNoMessageToOtherServers` is the old form, and two more. It is an expected failure of K7. |
+| `HistoryScenarioTest.slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` | Three servers, the full rate, and the latency at the subscriber's server | `slowSubscriberDelaysNoOtherAtItsServer` is the old form. It is an expected failure of K7. |
+| `MixedFullLogTest` | It would have accepted a restart that forgets pinned bytes. | The refill after the restart may take only the 4 MiB by which sends resume below the limit. |
+| `SpillScenarioTest`, `DurableApp` | A refused attachment was only recorded. | Every refusal fails the test, but for the redirection that `missingSpillFileIsAnError` requires. |
+| `DurableBacklogTest`, for [client-12](client-12-limit-on-full-server.md) and [client-8](client-8-full-server-locks-out.md) | Four servers for three, and a further 90 s for the limit | Both run on three servers and on four. Both copies must end within the 30 s. |
+| `TrimmingRule`, `SubscriptionChecker` | Any two wipes excused a trimmed durable subscription. | Both must follow its oldest unread message. The rule of 0.2.0 accepted one wipe of its server at any time, or for a detached subscription any fault there. Every other removed line was an exemption. The record does not say which servers had the copies, so wipes of two others still excuse it. |
+| `CustodyScenarioTest.replacementWaitsUntilNoBytesAreUnderReplicated` | It replaces a running server, and the absent one returns. | The old request is rightly refused, since a wiped and an absent disk can be a message's two copies. `forcedReplacementOfTheAbsentServerRestoresTheCustodyOfAWipedOne` makes it with `--force`, and requires two custodians without that return. |
+| `CustodyScenarioTest.wipedServerReleasesBatchThatItsSubstituteKeeps` | It limited the pinned bytes only at the wiped server. | The old form assumed one message, and its set-up now publishes 45. Each server must pin exactly the messages that it acknowledged. |
+| `BadDiskScenarioTest` | The repair of a torn batch between sites | `custodianAtAnotherSiteRestoresAcknowledgedBatchThatLookedLikeTornTail`. The client is at the other custodian, since a server now acknowledges only what it has durably delivered. |
+| `NoSilentGapTest` | One equal cursor replaced equal listings. | The old wait is back. |
+| `DurableMergeScenarioTest` | Ten servers for four, and no checked subscribers | All have the subscribers. Only a case that turns the logs over has ten servers. |
+| `SimulatedDurable` | It accepted `UNAVAILABLE` from any server that had ever lost data. | Only a server that is not ready may refuse. 60 seeds of `--full-logs` and 100 of `--operations` pass. |
+| `CheckpointGrowthScenarioTest`, the burst of 400 subscriptions | It passed if all were refused. | The first 40 must be attached, as in the burst of 40. |
+| The same class, the expected failure of [K19](K19-checkpoint-exceeds-budget.md) | It failed before the burst, since the oracle ignored a raised budget. | The oracle uses each server's budget, and the failure must name a server with the small one. |
+
+### Suspected, and not weaker
+
+| Test | Reason |
+|---|---|
+| `RetentionOracle` exempts an added server from messages that all others had synced | Those may have been stable and freed. Without the exemption, only five cases of `DiskRemovalScenarioTest` fail, which 0.2.0 did not have. |
+| `MaintenanceTest.durableSubscriptionSurvivesRestartsAndMovesBetweenServers` no longer compares two whole lists | A copy that only follows another does not publish its cursor, so the lists need not agree. In 0.2.0 they had one entry. That entry must still be equal, and the second copy must have its cursor too. |
+| `FakeSessionEnvironment` | It lost only methods that its interface lost. It delivers each record at once as before, unless a test intercepts them. |
+| The tests of [time-3](time-3-unrelated-lag-paces-merge.md)'s second fix and of the [launcher's option](limits-1-stalled-subscribers-exhaust-memory.md) | Each fails when its fix is undone. The second checks only the option, and not that the server survives. |
+
+### As strict, or stricter
+
+These verdicts are the first reviewer's. "Passes" is a single run against commit 4daa2c4e, and all else comes from reading.
 
 | Test | Verdict | Reason, and the old form |
 |---|---|---|
-| `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` | **Weaker** | Its subscriber read once a second, which the [fix](K7-reading-subscriber-trimmed.md) now protects. But the load also starts only after the stall timeout, so the subscriber is never protected. Without that wait it fails. With 2 MiB and a subscriber that reads nothing, 343 of 720 sends were refused on three servers and 149 of 720 on five, at every server. 0.2.0 refused none. |
-| `ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber` | **Weaker** | The fix reversed the trim, but the check of P6 was dropped too. It fails, with 163 of 200 late. So do messages between two other servers: 108 of 200 on three servers and 60 on five, where 0.2.0 passes. No test shows this. |
-| `HistoryScenarioTest.slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` | **Weaker** | It has five servers for three, half the rate and a sender elsewhere, and omits the latency at the subscriber's server. The old check fails with 842 of 1,200 late, which is that fix's stated cost. |
 | `HistoryScenarioTest.pauseIsSafeUntilStallTimeout*` | Stricter | It requires 29 s of protection, and then the trim. |
-| `MixedFullLogTest` | **Weaker** | After the restart it fills the log again with no limit, so it would accept a restart that forgets pinned bytes. In one run that stored 9 messages of 128 KiB. The session's message is a new check. |
-| `SpillScenarioTest`, `DurableApp` | **Weaker** | A refused attachment used to fail, and is now only recorded. A `late` app that got nothing passes. With the assertion restored all cases pass, but for `missingSpillFileIsAnError`, which expects the refusal. The rest follows the second copy. |
-| `DurableBacklogTest`, for [client-12](client-12-limit-on-full-server.md) | **Weaker** | It allows a further 90 s before it checks the limit, and has four servers for three. Two copies stop a cluster of three, so the script's load no longer fits. With three servers filled until refusal, and both copies required to end within 30 s, it passes. |
-| `DurableBacklogTest`, for [client-8](client-8-full-server-locks-out.md) | As strict, but four servers | One attachment must get all, where the script had six. With three servers, which refuse every send, it passes. |
 | `DurableBacklogTest`, for [storage-8](storage-8-history-given-up-after-one-read.md) | As strict | It retires the second copy, has the same fault and 25 s, and also checks order and content. |
 | `CrossSiteFailoverTest`, for [ordering-8](ordering-8-failover-overtakes-cause.md) | As strict | A client now transmits nothing without a reply, so both patterns of loss run. It also passes with the script's default failover timeout in place of 3 s. |
-| `TrimmingRule`, `SubscriptionChecker` | Stricter, but **weaker** in one case | Moving subscribers need a lag, and one wipe excuses nothing. But once any two servers were wiped, at any time, every trimmed durable subscription passes. The old rule needed a fault at its own server. |
-| `CustodyScenarioTest` | **Weaker** in two cases | The replacement under full logs is now of a running server, and the absent one returns before its end. The old request is asserted to be refused. `wipedServerReleases*` limits the pinned bytes only at the wiped server, and checks custody elsewhere. Its old form fails: four servers pin more than that message, not two. |
-| `BadDiskScenarioTest` | Same assertions, less coverage | The torn batch is restored within a site, no longer between sites. The old form gets no acknowledgement, since that now waits for the delivery's sync. |
-| `NoSilentGapTest` | **Weaker** in one wait | One equal cursor replaces equal listings. The old wait passes. The rest is stricter. |
 | `RetainedModel` | As strict, less independent | The state is compared exactly. But the rule for implied gaps repeats the server's and trusts its flag, so both can remove too much. |
-| `DurableMergeScenarioTest` | **Weaker** | All cases now have ten servers for four, and none of the scenario's checked subscribers. No fix required that. |
 | `OverloadRun`, `FloodPublisher` | As strict | They set the timeout that was the default. Neither runs the new default. |
-| `SimulatedDurable`, `RetentionOracle` | **Weaker**, as fixes require | The first accepts `UNAVAILABLE` from a server that is not ready or has ever lost data. The second exempts an added server from messages that all others had synced. |
 | `SimulatedClient`, `PublishSession`, `CopyOracle` | As strict | They follow the client library, and add checks. Only half of the named producers still restart without a token. |
 | `SuccessiveWipes`, `RecoveryTest`, `RandomSessionTest`, `DisabledRuleTest`, `AbsentSessionTest`, `QosOrderTest`, `WillTest`, `TlsKeyTest`, `ResendScenarioTest`, `SegmentedLogTest`, `bin/test` | Stricter | Exemptions, avoiding set-ups and expected failures are gone. All 19,000 dropped digests must be freed. |
 | `PublishOutcomeTest`, `OperationsScenarioTest`, `CheckpointGrowthScenarioTest`, `RetainedResendTest`, `RetainedScenarioTest`, `RetainedStateTest`, `RetainedMessageTest`, `HeldMessageScenarioTest`, `DurableDeletionScenarioTest`, `MqttSubscribeTest`, `PublishingTest`, `DamageTest` | As strict | Fixes changed the outcome or made the old set-up impossible, and the expectations are exact. |
 | `ProducerStateTest`, `UserChangesTest`, `FakeNode`, `EmptyRetainedSource`, `SlowDisk`, `NamedProducerScenarioTest`, `DiskRemovalScenarioTest`, `DurableFailureScenarioTest`, `DurableRunbookScenarioTest`, `ClientSessionScenarioTest`, `FailoverScenarioTest`, `RetainedLimitsTest`, `LagEstimatorTest`, `LivenessChecker` | As strict | They follow interfaces, add cases or take more samples. Every earlier assertion remains. |
-
-`MaintenanceTest.durableSubscriptionSurvivesRestartsAndMovesBetweenServers` later timed out once. It compared two servers' whole lists, which agree
-only if an acknowledgement falls into the second after a restart, since a following copy publishes no cursor. It now requires that cursor in both
-entries at the second server. The cause is from reading the code, and nobody independent has checked this change.

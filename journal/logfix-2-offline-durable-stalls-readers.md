@@ -19,4 +19,4 @@ Other readers cannot pass the batch until the offline subscription has reached i
 
 ## Tests
 
-Those of logfix-1.
+`DurableBacklogTest.corruptBatchInTheBacklogEndsOtherReadersWithItsName`, and those of logfix-1.

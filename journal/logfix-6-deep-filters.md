@@ -14,4 +14,4 @@ They get an eighth of the heap: about 135,000 such filters for each GiB. The cou
 
 ## Tests
 
-No test of the project covers the size of the limit. `ClientMemoryTest` covers the refusal.
+`ClusterConfigTest.largeFiltersGetAnEighthOfTheHeapWhateverTheCoreCount`, which fails without the fix. `ClientMemoryTest` covers the refusal.

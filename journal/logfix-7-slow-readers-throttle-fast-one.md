@@ -11,4 +11,9 @@ Readers of history share a total, and a slow one keeps its part for 1 s before i
 
 ## State
 
-Open. No fix has been tried, and no test of the project shows it.
+Open. No fix has been tried.
+
+## Tests
+
+`SlowHistoryReaderTest.slowReadersOfHistoryDoNotThrottleAFastOne` is expected to fail. It needs real processes, since the simulator has no client sessions.
+Beside 150 slow readers the fast one got 14 of 200 messages in 10 s, and beside 5 it got all in 2 s.

@@ -6,8 +6,8 @@ Found by an independent tester of the retained state, a model. After one short l
 
 ## Cause
 
-That of [operator-2](operator-2-go-ahead-without-retained-state.md), which also has the fix, its cost and the test.
+That of [operator-2](operator-2-go-ahead-without-retained-state.md), which also has the fix and its cost.
 
 ## Tests
 
-The reproduction keeps 5,000 of 5,000 holds.
+`DiskRemovalScenarioTest.nextDiskWaitsForTheRetainedStateOfThePreviousOne`. The reproduction keeps 5,000 of 5,000 holds.

@@ -7,8 +7,9 @@ Found by an independent tester of the retained state, a model. With one flipped 
 ## Cause
 
 [operator-3](operator-3-verify-ignores-files.md) passed the backup, and [K6](K6-remainder-served-as-state.md) served the rest. Those files have the
-fixes and the tests.
+fixes.
 
 ## Tests
 
-In the reproduction, `log verify` reports the damage.
+`MaintenanceTest.verificationReadsTheRetainedAndSpillFilesAndRejectsANestedBackup` and
+`DiskRemovalScenarioTest.remainderOfTheRetainedStateIsServedOnlyAfterADeclaration`. In the reproduction, `log verify` reports the damage.
