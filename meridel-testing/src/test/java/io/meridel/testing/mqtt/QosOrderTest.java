@@ -38,6 +38,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What keeps the lower QoS levels in order, at a paused server and behind QoS 2. */
 class QosOrderTest {
@@ -259,6 +261,61 @@ class QosOrderTest {
     assertThat(listValues(other)).as("values after the deletion").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resendsOfAKnownClientsCleanSessionAreToldFromNewMessages(int qos) throws IOException {
+    try (Socket first = connect("site1-1", true)) {
+      publishRetained(first, qos, 1, false, "");
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-2"));
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    cluster.killServers("site1-3");
+    cluster.startServers("site1-3");
+    cluster.waitForView("site1", TIMEOUT);
+    try (Socket second = connect("site1-3", true)) {
+      publishRetained(second, qos, 1, true, "");
+      assertThat(listValues(other)).as("values after the resend").containsExactly("other");
+      publishRetained(second, qos, 2, true, "");
+    }
+
+    assertThat(listValues(other)).as("values after the deletion").isEmpty();
+  }
+
+  /** The first 44 of these fingerprints are evicted before the client can have their PUBACKs. */
+  @Test
+  void resendOfACleanSessionsBurstKeepsItsSuccessor() throws IOException {
+    try (Socket first = connect("site1-1", true)) {
+      for (int packetId = 1; packetId <= 300; packetId++) {
+        send(first, createRetained(1, packetId, false, ""));
+      }
+      first.getInputStream().skipNBytes(4 * 300);
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    try (Socket second = connect("site1-2", true)) {
+      publishRetained(second, 1, 1, true, "");
+    }
+
+    assertThat(listValues(other)).containsExactly("other");
+  }
+
+  @Test
+  void resendAfterAPersistentConnectionKeepsItsSuccessor() throws IOException {
+    for (int packetId : List.of(1, 2)) {
+      try (Socket socket = connect("site1-1", packetId == 1)) {
+        publishRetained(socket, 1, packetId, false, "");
+      }
+    }
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    try (Socket clean = connect("site1-2", true)) {
+      publishRetained(clean, 1, 2, true, "");
+    }
+
+    assertThat(listValues(other)).containsExactly("other");
+  }
+
+  /** Nothing tells this client from one whose earlier connection has left no fingerprints. */
   @Test
   @ExpectedFailure(bug = "orderfix-2", message = "values after the deletion")
   void resentDeletionOfACleanSessionDeletesAnotherClientsValue() throws IOException {
