@@ -62,6 +62,7 @@ public final class Wills {
     private Runnable onDue = () -> {};
     private Runnable onEnded = () -> {};
     private long dueAtMicros;
+    private String refusal = "";
 
     /** Later attempts do not delay the will, so a client that keeps failing cannot suppress it. */
     private long maxAttemptStartMicros = Long.MAX_VALUE;
@@ -95,6 +96,11 @@ public final class Wills {
         onDue = action;
         scheduled.add(this);
       }
+    }
+
+    /** Notes why the last attempt to publish it was refused. */
+    public void setRefusal(String description) {
+      refusal = description;
     }
 
     /** Ends a will that must not be published, not even after a restart. */
@@ -288,6 +294,16 @@ public final class Wills {
     List<Will> wills = listWills(_ -> true);
     long remainingMicros =
         scheduled.isEmpty() ? 0 : Math.max(0, scheduled.last().dueAtMicros - context.getNow());
+    Optional<String> refusal =
+        wills.stream()
+            .filter(will -> !will.refusal.isEmpty())
+            .findFirst()
+            .map(
+                will ->
+                    "; that of "
+                        + will.record.key().clientId()
+                        + " is refused with "
+                        + will.refusal);
     return wills.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -295,7 +311,8 @@ public final class Wills {
                 + wills.size()
                 + (wills.stream().anyMatch(Will::isOrphan) && !environment.isViewWhole()
                     ? ", which wait for a view of all servers"
-                    : ", the last due in " + Math.ceilDiv(remainingMicros, Context.SECOND) + " s"));
+                    : ", the last due in " + Math.ceilDiv(remainingMicros, Context.SECOND) + " s")
+                + refusal.orElse(""));
   }
 
   /** A drain stops no will, since only this server has it. */

@@ -150,6 +150,7 @@ final class WillPublisher {
         log.logWarning("dropping a will: " + reason.getCode() + ": " + detail);
         will.complete();
       } else {
+        will.setRefusal(reason.getCode() + ": " + detail);
         will.schedule(RETRY_DELAY_MICROS, this::publish);
       }
     }

@@ -10,12 +10,20 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.message.disconnect.Mqtt5DisconnectReasonCode;
 import io.meridel.cli.Main;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
+import io.meridel.client.PublishOutcome;
+import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.testing.process.ProcessCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -175,6 +183,43 @@ class WillTest {
       cluster.killServers("site1-1");
       waitUntil("the delayed will is delivered", () -> wills.contains("delayed"));
       assertThat(wills).containsExactly("draining", "connected", "delayed");
+    }
+  }
+
+  @Test
+  void retirementNamesAWillThatTheRetainedQuotaRefuses() throws IOException {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("retainedQuota", "1MiB")));
+    List<String> wills = harness.collectPayloads("site1-2", "will/#");
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+    int valueCount = 0;
+    for (int size = 1 << 18; size > 0; size /= 4) {
+      while (client
+              .publish(OutgoingMessage.of("full/" + valueCount++, new byte[size]).withRetain())
+              .join()
+          instanceof PublishOutcome.Stored) {
+        assertThat(valueCount).isLessThan(1000);
+      }
+      client.resumePublishing();
+    }
+    StringWriter progress = new StringWriter();
+    String address = cluster.describeServer("site1-2").client();
+    try (StockClients clients = new StockClients(cluster)) {
+      connect(clients, "site1-1", "connected", 0);
+      CompletableFuture<Integer> exitCode =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Main.createCommandLine()
+                      .setErr(new PrintWriter(progress))
+                      .execute("roster", "retire", "--server", address, "site1-1"));
+      waitUntil(
+          "the command names the refusal",
+          () -> progress.toString().contains("connected is refused with retained_quota"));
+
+      MeridelClient other = harness.connectClient(harness.createClientOptions("site1-2"));
+      other.publish(OutgoingMessage.of("full/0", new byte[0]).withRetain()).join();
+      assertThat(exitCode).succeedsWithin(ProcessCluster.TIMEOUT).isEqualTo(0);
+      waitUntil("the will is delivered", () -> wills.contains("connected"));
     }
   }
 
