@@ -31,8 +31,14 @@ Take a cut between sides A and B, and two runs. In the first, an app creates a s
 attaches at B. In the second, the app has only ever been at B, and creates the subscription there. B receives the same bytes in both. An isolated side must keep working, so B
 must send m in the second run, and therefore repeats it in the first.
 
-The same holds for a subscription that is older than the cut, with a copy on each side. Each copy must go on alone when the other's server has failed, and cannot tell that from a cut.
+The same holds for a subscription that is older than the cut. Let its app be attached at A when the cut comes. In the first run the app is on side A, acknowledges m there, and
+restarts on side B. In the second it runs on side B, and had reached A over the link that is now cut. It never got m, and restarts where it is. B again receives the same bytes in both.
 
-That second argument assumes the present two copies. An owner with [witness quorums](session-quorums.md), as MQTT sessions have, would end the repeats of every subscription that both
-sides know: one side would refuse the app until the heal. So only the first case has no fix. The quorums were not built or tried. With them an app could not move to another site while its own is down.
+- In the second run the app has never left its side, and each isolated group must keep working. So B must serve it, and must send m, which is not acknowledged.
+- In the first run, A is an isolated group too. It must complete the acknowledgement without B, or its app stops and its log fills.
+
+So B repeats m in the first run. This covers an owner with [witness quorums](session-quorums.md), leases and any other placement of copies: each ends the repeat by refusing the app at B, and so
+stops the second run until the heal, or for ever if A is destroyed. Such a rule was therefore not built. `appThatNeverLeavesItsSideOfACutIsServed` is the second run. The promise that a server
+delivers each message once is kept, since B sends m for the first time.
+
 A client that keeps running names its own cursor, and repeats nothing.

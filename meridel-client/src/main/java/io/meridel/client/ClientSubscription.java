@@ -302,6 +302,11 @@ public final class ClientSubscription implements AutoCloseable {
     }
 
     @Override
+    public boolean dependsOnConnection() {
+      return durableName.isEmpty() && lag.getQueuedBytes() > windowBytes / 2;
+    }
+
+    @Override
     public Optional<Frontier> getResumeCursor() {
       return Optional.of(receivedCursor);
     }

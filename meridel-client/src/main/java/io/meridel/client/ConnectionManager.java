@@ -115,6 +115,7 @@ final class ConnectionManager {
   void advanceTime(long elapsedMillis) {
     boolean stalled = pipeline.advanceTime();
     boolean active = stalled || !exchanges.isEmpty();
+    exchanges.advanceTime(elapsedMillis);
     String unavailableReason = exchanges.getUnavailableReason();
     synchronized (this) {
       if (connection == null) {

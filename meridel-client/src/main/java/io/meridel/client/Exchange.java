@@ -25,6 +25,11 @@ interface Exchange {
     return Optional.empty();
   }
 
+  /** Returns whether its server may trim unread messages as soon as the connection ends. */
+  default boolean dependsOnConnection() {
+    return false;
+  }
+
   /**
    * Handles a reply, and returns whether the exchange is complete.
    *

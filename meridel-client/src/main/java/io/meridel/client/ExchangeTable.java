@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeTable {
   private static final int MAX_EXCHANGES = 65_536;
 
+  private static final long RETRY_INTERVAL_MILLIS = 500;
+
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private @Nullable Connection connection;
-  private @Nullable String unavailableReason;
   private long lastId;
   private boolean closed;
 
@@ -29,7 +30,14 @@ final class ExchangeTable {
    */
   private final Map<Long, Integer> trimCountsById = new HashMap<>();
 
+  /** Why the present server has declined an exchange that another server may accept. */
+  private final Map<Long, String> reasonsByDeclinedId = new LinkedHashMap<>();
+
   private final int serverCount;
+  private long millisSinceRetry;
+
+  /** Whether the present server has trimmed the cursor of a subscription that tries the others. */
+  private boolean hasTrimmedCursor;
 
   ExchangeTable(int serverCount) {
     this.serverCount = serverCount;
@@ -101,14 +109,41 @@ final class ExchangeTable {
     exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
   }
 
-  /** Returns why an exchange needs a new connection, or null. */
+  /** Returns why an exchange needs a new connection, or null if none does or it must wait. */
   synchronized @Nullable String getUnavailableReason() {
-    return unavailableReason;
+    return reasonsByDeclinedId.isEmpty() || isMoveBlocked()
+        ? null
+        : reasonsByDeclinedId.values().iterator().next();
+  }
+
+  /** Repeats the declined exchanges at the present server while the client cannot leave it. */
+  synchronized void advanceTime(long elapsedMillis) {
+    millisSinceRetry = reasonsByDeclinedId.isEmpty() ? 0 : millisSinceRetry + elapsedMillis;
+    if (millisSinceRetry < RETRY_INTERVAL_MILLIS || !isMoveBlocked()) {
+      return;
+    }
+    exchanges.forEach(
+        (id, exchange) -> {
+          if (reasonsByDeclinedId.remove(id) != null) {
+            send(exchange.createOpeningFrame(id));
+          }
+        });
+    millisSinceRetry = 0;
+  }
+
+  private boolean isMoveBlocked() {
+    return !hasTrimmedCursor
+        && exchanges.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    entry.getValue().dependsOnConnection()
+                        && !reasonsByDeclinedId.containsKey(entry.getKey()));
   }
 
   synchronized void onDisconnected() {
     connection = null;
-    unavailableReason = null;
+    reasonsByDeclinedId.clear();
+    hasTrimmedCursor = false;
     for (Iterator<Exchange> open = exchanges.values().iterator(); open.hasNext(); ) {
       Exchange exchange = open.next();
       if (!exchange.isRepeatable()) {
@@ -134,7 +169,8 @@ final class ExchangeTable {
           || (failure.code() == ErrorCode.CURSOR_TRIMMED
               && trimCountsById.containsKey(reply.id())
               && trimCountsById.merge(reply.id(), 1, Integer::sum) < serverCount)) {
-        unavailableReason = failure.message();
+        reasonsByDeclinedId.put(reply.id(), failure.message());
+        hasTrimmedCursor |= failure.code() == ErrorCode.CURSOR_TRIMMED;
         exchange.onUnavailable(failure.message());
         return;
       }
@@ -147,6 +183,7 @@ final class ExchangeTable {
 
   private boolean removeExchange(long id) {
     trimCountsById.remove(id);
+    reasonsByDeclinedId.remove(id);
     return exchanges.remove(id) != null;
   }
 

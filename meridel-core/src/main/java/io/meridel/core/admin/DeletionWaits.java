@@ -11,17 +11,21 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Completes a deletion once the members of the view have delivered it, so that a later creation at
- * any of them does not attach to the deleted subscription. A member that takes longer than {@link
- * Timing#MAX_MEMBER_LAG_MICROS} is leaving the view.
+ * any of them does not attach to the deleted subscription. A creation at the latest message waits
+ * in the same way, so that none of them creates the name again. A member that takes longer than
+ * {@link Timing#MAX_MEMBER_LAG_MICROS} is leaving the view.
  */
 final class DeletionWaits {
-  private record Wait(String name, long startedAtMicros, Runnable onDone) {}
+  /** {@code isDelivered} gets the names whose deletions this server has not delivered. */
+  private record Wait(Predicate<Set<String>> isDelivered, long startedAtMicros, Runnable onDone) {}
 
-  /** Asks for the deletions that this server delivered in one tick. */
+  /** Asks for the records that this server delivered in one tick. */
   private final class Round {
     final long startedAtMicros = context.getNow();
     final Frontier token = journal.getDurableHead().delivered();
@@ -63,7 +67,12 @@ final class DeletionWaits {
 
   /** The deletion of {@code name} is durable at this server. */
   void addWait(String name, Runnable onDone) {
-    undeliveredWaits.add(new Wait(name, context.getNow(), onDone));
+    undeliveredWaits.add(new Wait(names -> !names.contains(name), context.getNow(), onDone));
+  }
+
+  /** {@code isDelivered} returns whether this server has delivered the record of a creation. */
+  void addCreationWait(BooleanSupplier isDelivered, Runnable onDone) {
+    undeliveredWaits.add(new Wait(_ -> isDelivered.getAsBoolean(), context.getNow(), onDone));
   }
 
   void tick() {
@@ -85,7 +94,7 @@ final class DeletionWaits {
     undeliveredWaits = new ArrayList<>();
     List<Wait> delivered = new ArrayList<>();
     for (Wait wait : waits) {
-      if (!undeliveredNames.contains(wait.name)) {
+      if (wait.isDelivered.test(undeliveredNames)) {
         delivered.add(wait);
       } else if (alone || hasTimedOut(wait.startedAtMicros)) {
         wait.onDone.run();

@@ -331,6 +331,10 @@ public final class DurableSubscriptions {
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor && ranges.covers(copy.getRange(), next.skipped())) {
       confirm.run();
+    } else if (known.isEmpty() && request.start() instanceof Subscription.Start.Latest) {
+      deletionWaits.addCreationWait(
+          () -> !shared.listSameGeneration(copy).isEmpty(),
+          () -> exchange.fetchCursors(name, confirm));
     } else {
       exchange.fetchCursors(name, confirm);
     }
@@ -434,7 +438,7 @@ public final class DurableSubscriptions {
   /** Returns the identity that a deletion names. */
   public DurableIdentity findIdentity(String name, Caller caller) {
     checkReady(name);
-    return listKnownCopies(name, caller, null).stream()
+    return listOwnedCopies(name, caller).stream()
         .findFirst()
         .orElseThrow(() -> createNotFound(name))
         .getIdentity();
@@ -455,17 +459,18 @@ public final class DurableSubscriptions {
   public void delete(String name, Caller caller, Runnable onDurable) {
     checkMember(ErrorCode.CONFLICT);
     checkReady(name);
-    List<Long> ids = listCopyIds(name, caller);
+    List<DurableCopy> copies = listOwnedCopies(name, caller);
+    if (copies.isEmpty()) {
+      throw createNotFound(name);
+    }
     Set<DurableIdentity> identities = new LinkedHashSet<>();
-    streamCopies(name)
-        .forEach(
-            copy -> {
-              identities.add(copy.getIdentity());
-              tombstones
-                  .listOpenGenerations(name, copy.owner())
-                  .forEach(
-                      generation -> identities.add(new DurableIdentity(copy.owner(), generation)));
-            });
+    copies.forEach(
+        copy -> {
+          identities.add(copy.getIdentity());
+          tombstones
+              .listOpenGenerations(name, copy.owner())
+              .forEach(generation -> identities.add(new DurableIdentity(copy.owner(), generation)));
+        });
     long nextGeneration = context.generateId();
     for (DurableIdentity identity : identities) {
       storeDeletion(
@@ -476,7 +481,10 @@ public final class DurableSubscriptions {
               identity.generation(),
               nextGeneration));
     }
-    deleteCopies(name, ids);
+    // The deletions have ended this server's copy, unless it is another user's.
+    if (pins.findCopy(name) == null) {
+      deleteCopies(name, copies.stream().map(DurableCopy::id).distinct().toList());
+    }
     syncQueue.runWhenDurable(() -> deletionWaits.addWait(name, onDurable));
   }
 
@@ -1139,10 +1147,36 @@ public final class DurableSubscriptions {
     if (identity != null) {
       checkIdentity(name, caller, identity);
     }
+    List<DurableCopy> copies = listOwnedCopies(name, caller);
     DurableCopy local = pins.findCopy(name);
-    List<DurableCopy> copies = local != null ? List.of(local) : shared.listUndeleted(name);
-    copies.forEach(copy -> checkOwner(name, copy.owner(), caller));
-    return copies;
+    if (local == null) {
+      return copies;
+    }
+    if (!copies.contains(local)) {
+      throw new AdminException(
+          ErrorCode.UNAVAILABLE,
+          "server "
+              + context.getSelf().name()
+              + " has another user's "
+              + formatPinName(name)
+              + "; subscribe at one of "
+              + roster.getSortedNames(
+                  copies.stream().map(DurableCopy::server).distinct().toList()));
+    }
+    return List.of(local);
+  }
+
+  /** Both sides of a split can give one name to different users. Each then sees only its own. */
+  private List<DurableCopy> listOwnedCopies(String name, Caller caller) {
+    List<DurableCopy> copies = streamCopies(name).toList();
+    List<DurableCopy> owned =
+        copies.stream()
+            .filter(copy -> caller.admin() || copy.owner().equals(caller.user()))
+            .toList();
+    if (owned.isEmpty() && !copies.isEmpty()) {
+      checkOwner(name, copies.getFirst().owner(), caller);
+    }
+    return owned;
   }
 
   /** Generations that were created concurrently merge, so the local copy may have another. */
@@ -1165,15 +1199,6 @@ public final class DurableSubscriptions {
   private boolean isKnown(String name, DurableIdentity identity) {
     return streamCopies(name).anyMatch(copy -> copy.getIdentity().equals(identity))
         || tombstones.listOpenGenerations(name, identity.owner()).contains(identity.generation());
-  }
-
-  private List<Long> listCopyIds(String name, Caller caller) {
-    List<DurableCopy> copies = streamCopies(name).toList();
-    if (copies.isEmpty()) {
-      throw createNotFound(name);
-    }
-    copies.forEach(copy -> checkOwner(name, copy.owner(), caller));
-    return copies.stream().map(DurableCopy::id).distinct().toList();
   }
 
   private Stream<DurableCopy> streamCopies(String name) {

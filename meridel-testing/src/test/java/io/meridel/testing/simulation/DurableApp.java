@@ -35,6 +35,7 @@ final class DurableApp {
   @Nullable AdminException error;
 
   boolean startedAfterGap;
+  DurableSubscriptions.Caller caller = SimulatedDurable.CALLER;
 
   private final Simulation simulation;
   private final List<String> filters;
@@ -114,8 +115,7 @@ final class DurableApp {
           }
         };
     try {
-      resumption =
-          getSubscriptions(server).attach(name, SimulatedDurable.CALLER, request, attachment);
+      resumption = getSubscriptions(server).attach(name, caller, request, attachment);
       error = null;
     } catch (AdminException refusal) {
       error = refusal;
@@ -168,7 +168,7 @@ final class DurableApp {
     getSubscriptions(server)
         .acknowledge(
             name,
-            SimulatedDurable.CALLER,
+            caller,
             new DurableSubscriptions.Target(
                 resumption.identity(),
                 DurableSubscriptions.hashFilters(filters.stream().sorted().toList()),

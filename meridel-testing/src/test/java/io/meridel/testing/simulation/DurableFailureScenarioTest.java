@@ -217,6 +217,22 @@ class DurableFailureScenarioTest {
     assertThat(app.received).as("messages across the cut").isEqualTo(listIds(releases));
   }
 
+  /**
+   * Its side sees the same as that of an app which has crossed the cut, so it cannot refuse that.
+   */
+  @Test
+  void appThatNeverLeavesItsSideOfACutIsServed() {
+    DurableApp app = new DurableApp(simulation, first, NAME, "#");
+    scenario.runFor(2 * SECOND);
+    publishRelease();
+    scenario.isolate(List.of(first, findSecondHolder()));
+    scenario.runFor(2 * SECOND);
+
+    app.moveTo(listOtherServers().getFirst()).readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
   @Test
   void olderClientThatResumesDoesNotEndTheNewer() {
     DurableApp older = new DurableApp(simulation, scenario.getServer("site1-2"), NAME, "#");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,36 @@ class DurableMergeScenarioTest {
 
     track.readAndAcknowledge(Integer.MAX_VALUE);
     assertThat(track.received).isEqualTo(DurableApp.listIds(List.of(release)));
+  }
+
+  @Test
+  void twoOwnersOfOneNameEachReadAndDeleteTheirOwn() {
+    Scenario large = new Scenario(2, 3);
+    Runnable heal = large.isolate(large.simulation.getSite(1));
+    large.runFor(3 * SECOND);
+    SimulatedServer home = large.getServer("site1-1");
+    SimulatedServer otherHome = large.getServer("site2-1");
+    DurableApp app = new DurableApp(large.simulation, home, NAME, "#");
+    DurableApp other = DurableApp.createDetached(large.simulation, otherHome, NAME, "#");
+    other.caller = new DurableSubscriptions.Caller("crew", false, true, 0);
+    other.attach();
+    heal.run();
+    large.runFor(10 * SECOND);
+
+    for (SimulatedServer server : large.simulation.getSite(1)) {
+      assertThat(app.moveTo(server).attach()).as("%s", app.error).isNotNull();
+    }
+    assertThat(other.moveTo(home).attach()).isNull();
+    assertThat(other.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(other.error).hasMessageContaining(otherHome.getName());
+    DurableApp.getSubscriptions(home).delete(NAME, other.caller, () -> {});
+    large.runFor(3 * SECOND);
+
+    assertThat(DurableApp.getSubscriptions(otherHome).listCopies())
+        .hasSize(3)
+        .allMatch(listing -> listing.copy().owner().equals(app.caller.user()));
+    assertThat(other.attach()).isNull();
+    assertThat(other.error.getCode()).isEqualTo(ErrorCode.NOT_AUTHORIZED);
   }
 
   private SentMessage publishMatch(SimulatedServer server) {

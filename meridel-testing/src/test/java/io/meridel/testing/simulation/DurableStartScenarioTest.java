@@ -60,6 +60,13 @@ class DurableStartScenarioTest {
   }
 
   @Test
+  void completedCreationIsKnownAtTheOtherSite() {
+    early.attach(AT_LATEST);
+
+    assertThat(getSubscriptions(second).listCopies()).isNotEmpty();
+  }
+
+  @Test
   void clientThatResumesAcrossASplitKeepsItsStart() {
     publishMatch(first);
     Runnable heal = splitSites();
