@@ -16,8 +16,16 @@ demands that the hold goes. In the other its first copy was stored at site A dur
 outbox are the same in both, and P10 forbids waiting. The hold stays, since an extra one is safer than a missing one. A message behind a
 [site barrier](ordering-8-failover-overtakes-cause.md) has the same pair, with a hold at its old site just before or just after the call of `publish`.
 
-That proof covers only the split. After the heal a query round could show that no other copy exists, and a record could then remove the hold. That was not built: it needs a
-durable entry for each such message, and each of those records would change the state with no event, as in [record-5](record-5-duplicate-changes-state.md).
+So B acts alike in both until the heal, and each choice breaks a promise:
+
+| In the split, B | Result |
+|---|---|
+| Removes the hold | R2 breaks in the second execution. This was built. It passed the expected failures of K11 and record-5, and failed `possibleResendKeepsALaterHoldJustAfterACut`: a hold that nobody had released was gone for good. |
+| Holds or refuses the deletion | P10 breaks in the first, for each named MQTT client of an isolated site. |
+| Keeps the hold (chosen) | R1 breaks in the first, as soon as the deletion is delivered. |
+
+A removal after the heal belongs to the last row, since the state is wrong for the whole split. It would shorten that error and add another: the state would change with no message, against R4
+and as in [record-5](record-5-duplicate-changes-state.md), or with a second delivery, against P4. It was not built.
 
 That stable frontier was at first only in memory, so a server that restarted in the split replaced only the producer's own values again. The journal now keeps it.
 

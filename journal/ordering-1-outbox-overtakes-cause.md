@@ -14,7 +14,10 @@
 **No fix for an app that looks as if it stayed.** A name's message 1 is from site B, which is now isolated. A new process there resends 2 without a token. In one execution its
 predecessor crashed in B before it transmitted 2, so P10 demands delivery. In the other it moved to A, stored 2 after a hold, and crashed, so P3 forbids delivery. The outbox and
 all servers of B are the same in both. Only a token in the outbox separates them.
-Holding every declared resend without a token would keep P3 for those apps. It would also stop each such app that restarts in its own isolated site, for the whole split, so it was not done.
+Site A cannot help, since nothing that it does reaches B or the outbox.
+
+Holding every declared resend without a token was built. It passed `outboxWithoutTokensWaitsAfterItsReturnFromTheOtherSide`, and failed `outboxWithoutTokensIsNotHeldInItsOwnIsolatedSite`.
+An outbox that follows the manual of 0.2.0 would be held after any restart while any site is cut off, and the bug takes two crossings of a split as well. So it was left out. A refusal stops the same apps.
 
 The same pair exists for a name's first message. If the app declares it a possible resend, order was preferred, since it has never had a message in this site. Without a
 declaration it is delivered, or no named MQTT client could start in an isolated site.

@@ -10,6 +10,7 @@
 
 **Still open.** Where K11 remains, the copies still differ. Servers agree only if they apply both. An app that has left its site is held until the first copy is delivered, so
 this takes one that [looks as if it stayed](ordering-1-outbox-overtakes-cause.md). One side has removed the value and the other has not, so one of them must change at the heal.
-Only a new kind of subscription event could report that, and MQTT has none. It was not built.
+Only a new kind of subscription event could report that, and MQTT and clients of 0.2.0 have none. It was not built.
+Letting the second copy remove the hold too was built, and [lost a later hold](K11-release-leaves-hold.md).
 
 **Test.** `ResendScenarioTest.duplicateDoesNotChangeTheState`, an expected failure.

@@ -19,7 +19,8 @@ means an older value. The server gets the same bytes in both cases. The first fo
 | The deletion is refused | P10 breaks instead of P5. MQTT clients and possible resends would retry until the heal, with nothing stored. |
 | **The deletion is held** (chosen) | Its producer waits, and is told so. |
 
-A release before its hold is worse than that wait, so the fix stays. A value has the same pair of executions. It stays beside the held one, which shows the conflict to subscribers and in the state alike.
+A release before its hold is worse than that wait, so the fix stays. A value stays beside the held one, which shows the conflict to subscribers and in the state alike.
+Holding it too was built, and [stopped an isolated site's producers](resendfix-1-held-value-spreads.md). The first row applies to it as well: live subscribers would get the replaced value last.
 
 **Cost.** A producer that deletes a held value is held until the heal. After a start, retained sends get `catching_up` until the site's held batches are read.
 
