@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
  * of the protocol moves the failures, so each test searches from a seed that has failed before.
  */
 @Tag("long")
+@SuppressWarnings("JUnitMethodInvoked") // The classes of these tests have no lifecycle methods.
 class SeedVariationScenarioTest {
   private static final int SEED_COUNT = 100;
   private static final String THIRD_COPY_FAILURE = "P11: message \\d+ of client 0 was not relayed";
