@@ -17,6 +17,11 @@ unreachable, every reachable one is exactly as if the retired server had been de
 silent retired server was rejected: every declaration after a destruction would need it, and it adds no knowledge. [Lost ranges](lost-ranges.md) has
 the earlier attempts.
 
+Refusing while any server that was retired without a drain is silent was built. It made this bug's test pass, and failed all three tests of a declaration after a real destruction, such as
+`serverThatMissedDestroyedBatchesPassesOverOnlyThose`: a destroyed server is silent for ever, so its successors would stay held. It was undone. Any rule has that effect. The reachable servers get only
+a client's token from the other side, and that is a random stream id and a number whether the second copy is at a destroyed server or at an unknown one. Putting a digest of the roster into stream ids
+was not built: it takes bits that keep ids unique, and says nothing for the ids of earlier releases. So the cluster file is the only evidence of such a server.
+
 The order after a return cannot be repaired either. A returning message waits for too little only if the lost opening frontier names a predecessor that
 was not delivered at the declaration. That one also precedes the successors that the declaration has released. So it is either delivered after them or
 never, and the latter loses acknowledged messages that exist: usually all that the site sent in the split. Fetching the opening frontier from the returning

@@ -118,7 +118,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
   public final GapPredecessors gaps;
-  private final GapStarts gapStarts = new GapStarts();
+  public final GapStarts gapStarts = new GapStarts();
   public final SiteBarriers siteBarriers;
   public final SiteBarrierResponder siteBarrierResponder;
   public final Administration administration;

@@ -130,6 +130,25 @@ class NamedProducerScenarioTest {
         .allMatch(server -> server.getNode().getRetained().getLatestState().getByteCount() == 0);
   }
 
+  @Test
+  @ExpectedFailure(bug = "gaps-1", message = "records of 3 stable gaps")
+  void stableGapsLeaveNoRecordsInCheckpoints() {
+    for (int sequence = 1; sequence < 7; sequence += 2) {
+      Runnable heal = splitSites();
+      publishNew(north, sequence, "hold");
+      publishNew(south, sequence + 1, "release");
+      heal.run();
+      assertDeliveredCount(sequence + 1);
+    }
+    restartFromCheckpoint(north);
+    scenario.runFor(30 * SECOND);
+
+    var parts = ((ProtocolNode) north.getNode()).getParts();
+    assertThat(List.of(parts.gapStarts.listRecords().size(), parts.gaps.listRecords().size()))
+        .as("start and predecessor records of 3 stable gaps")
+        .containsOnly(0);
+  }
+
   /** The deletion's token is of a message that is held for the gap after the hold. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
