@@ -1,4 +1,4 @@
-# backlogfix-1: Concurrent starts of one durable subscription skipped messages
+# backlogfix-1: Concurrent starts of one durable subscription skipped messages (partly fixed)
 
 **Found by** an independent tester of the fixes for durable subscriptions, a model.
 
@@ -12,4 +12,5 @@ their backlogs meanwhile: replacing them by copies at the common start would hav
 
 **Cost.** After both logs have turned over, the app must accept the gap once.
 
-**Test.** `DurableMergeScenarioTest.concurrentStartsSkipNoMessage` fails without the first version. `DurableStartScenarioTest.gapBetweenTrimmedStartsIsReportedAndKeepsTheBacklog` replaces a test that demanded the messages of both sides.
+**Test.** `DurableMergeScenarioTest.concurrentStartsSkipNoMessage` fails without the first version. `DurableStartScenarioTest.gapBetweenTrimmedStartsIsReportedAndKeepsTheBacklog` requires the gap event.
+`concurrentStartsMissNoMessageAfterBothLogsTurnedOver` demands the messages of both sides, and is expected to fail.

@@ -281,10 +281,16 @@ class RetainedResendTest {
         node -> node.runs.stream().map(run -> RetainedBlocks.isEnvelope(run.block())).toList());
   }
 
-  /** Lists the packets that count as resends at the next connection. */
+  /** Lists the packets that count as resends at the next connection, after a close or a crash. */
   private static List<Integer> listResendableIds(RetainedReceipts receipts) {
+    List<Integer> afterCrash = listResendableIds(receipts, false);
+    assertThat(listResendableIds(receipts, true)).isEqualTo(afterCrash);
+    return afterCrash;
+  }
+
+  private static List<Integer> listResendableIds(RetainedReceipts receipts, boolean lastWrite) {
     RetainedReceipts restored = new RetainedReceipts(_ -> false, 0);
-    restored.restore(receipts.capture(true));
+    restored.restore(receipts.capture(lastWrite));
     return IntStream.rangeClosed(1, 1000)
         .filter(packetId -> restored.findFirstToken(packetId, packetId) != null)
         .boxed()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
 import java.util.List;
@@ -152,6 +153,24 @@ class DurableStartScenarioTest {
     assertThat(early.startedAfterGap).isFalse();
     assertThat(getSubscriptions(first).listCopies())
         .allMatch(listing -> listing.copy().skipped().isEmpty());
+  }
+
+  /** Each message precedes only the start of its own side. */
+  @Test
+  @ExpectedFailure(bug = "backlogfix-1", message = "the messages after either start")
+  void concurrentStartsMissNoMessageAfterBothLogsTurnedOver() {
+    Runnable heal = splitSites();
+    List<SentMessage> beforeStarts = List.of(publishMatch(first), publishMatch(second));
+    early.attach(AT_LATEST);
+    late.attach(AT_LATEST);
+    turnOverLogs(List.of(first, second));
+    healSplit(heal);
+
+    late.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(late.received)
+        .as("the messages after either start")
+        .containsAll(listIds(beforeStarts));
   }
 
   private DurableApp createApp(SimulatedServer server) {
