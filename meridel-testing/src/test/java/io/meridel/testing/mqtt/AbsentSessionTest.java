@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.meridel.cli.Main;
+import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
+import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.testing.ExpectedFailure;
@@ -20,6 +22,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,7 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A persistent session whose client is away while the log turns over. */
+/** A persistent session or durable subscription whose client is away while the log turns over. */
 class AbsentSessionTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
@@ -268,6 +271,42 @@ class AbsentSessionTest {
 
     try (SessionClient board = connect("site1-1", "board")) {
       assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "time-6", message = "(?s).*CONNECTION_REFUSED_USE_ANOTHER_SERVER.*")
+  void continuesAtItsOwnServerAfterADiskReplacement() throws IOException {
+    connect("site1-2", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    replaceDisk("site1-2");
+
+    try (SessionClient board = connect("site1-2", "board")) {
+      assertThat(board.connectAck.connectReturnCode())
+          .isEqualTo(MqttConnectReturnCode.CONNECTION_ACCEPTED);
+      assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "time-6", message = "(?s).*site1-2 lacks unacknowledged messages.*")
+  void durableSubscriptionContinuesAtItsOwnServerAfterADiskReplacement() throws IOException {
+    SubscriptionOptions options =
+        new SubscriptionOptions().setDurableName("board").addFilter("track/#");
+    try (MeridelClient client = MeridelClient.connect(harness.createClientOptions("site1-2"))) {
+      client.subscribe(options, _ -> {}).close();
+    }
+    publishAndTurnLogOver("hold");
+    waitUntil("site1-2 is audited", () -> isAudited("site1-2"));
+    replaceDisk("site1-2");
+
+    CompletableFuture<String> payload = new CompletableFuture<>();
+    ClientOptions clientOptions =
+        harness.createClientOptions("site1-2").setConnectTimeout(Duration.ofSeconds(20));
+    try (MeridelClient client = MeridelClient.connect(clientOptions)) {
+      client.subscribe(
+          options, message -> payload.complete(new String(message.getPayload(), UTF_8)));
+      assertThat(payload).succeedsWithin(TIMEOUT).isEqualTo("hold");
     }
   }
 
