@@ -35,11 +35,11 @@ Pins cost each server a scan of the subjects, and up to an eighth of its budget.
 - Exempting the owner's pin, as for a durable copy, was tried on four servers of 64 MiB. After 132 MiB the owner was full and had left the view, and another
   server refused sends too. The session was still lost in effect: a connection needs a write, so its only holder refused it with `budget_full`. That server stayed
   full and alone for the 15 s that we watched after a Clean Start elsewhere, since it had no space for the messages before that record.
-- Refusing the matching sends at every server once the quota is reached would avoid that deadlock, and was not built. One abandoned client of any user who may subscribe would then stop
-  those subjects at all sites for up to 7 days, with no command to end it. And a merge can still bring more than any log holds.
-- The eighth itself is a policy. A quota of all unpinned space, which yields before a refusal, would keep up to about six times as much, and was not built. The same loss
-  remains beyond it, since seven days of a busy filter exceed any budget. Meanwhile one abandoned session would take the history of all other subscribers and the third copies at every server. And
-  the quota would differ between servers, so one that has given a session up could no longer speak for those that are [unreachable](admin-9-disk-replacement-ends-session.md).
+- Refusing sends at every server once the quota is reached was built: each pin over the quota stopped the scan, so the logs filled. `keepsMoreMessagesThanTheQuota` then passed. But one abandoned client made all
+  servers refuse unrelated sends, and `keepsItsMessagesAtEveryServerBesideAnAbandonedSession` failed since its release was never stored. Any user who may subscribe could so stop all sites for up to 7 days,
+  with no command to end it. Refusing only the matching sends is no better for the filter `#`. We kept this rule only for a client that is [connected and reading](K7-reading-subscriber-trimmed.md#persistent-mqtt-sessions).
+- A quota of half the budget was built too. Both tests and `MixedFullLogTest` passed, since their 12 MiB then fit. The same loss remains beyond it, as seven days of a busy filter exceed any budget. Meanwhile
+  abandoned sessions would take up to half of the history of all other subscribers, and of the space for custody during an absence. We kept the eighth.
 
 ## Cost
 

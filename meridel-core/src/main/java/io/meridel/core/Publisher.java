@@ -8,6 +8,8 @@ import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.UnknownPast;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One producer's session at its accepting server. The first run may start at any sequence number,
@@ -74,6 +76,11 @@ public interface Publisher {
       return Frontier.EMPTY;
     }
 
+    /** Returns the fence of a producer whose client resends under new ids, or null. */
+    default @Nullable Fence getFence() {
+      return null;
+    }
+
     /** Returns whether a drain lets the runs pass, since no other server could take them. */
     default boolean isExemptFromDrain() {
       return false;
@@ -107,5 +114,14 @@ public interface Publisher {
     public int count() {
       return Math.toIntExact(runs.getLast().getLastSequence() - firstSequence() + 1);
     }
+  }
+
+  /**
+   * Keeps a producer's runs from being stored after their client has continued elsewhere. They go
+   * to another server's stream where there is one, and each new route needs a confirmation.
+   */
+  interface Fence {
+    /** Passes true to {@code onResult} in a later call, or false if the runs must be refused. */
+    void confirmRoute(Consumer<Boolean> onResult);
   }
 }

@@ -55,6 +55,9 @@ final class PublishSession implements Publisher {
   private PredecessorProbe.@Nullable Wait predecessorWait;
   private HistoryChecks.@Nullable Check gapCheck;
   private @Nullable ProducerRun firstRun;
+  private @Nullable Fence fence;
+  private long confirmedEpoch;
+  private boolean confirming;
   private Frontier lastStoredToken = Frontier.EMPTY;
 
   /** The missing predecessors of the held runs, apart from the session's own messages. */
@@ -258,7 +261,7 @@ final class PublishSession implements Publisher {
       } else if (isHolding()) {
         return submitHeld(entry);
       } else if (isShareable(entry.token())) {
-        if (!publishing.isOpen(router) || !isImplicitPastDurable(entry)) {
+        if (!publishing.isOpen(router) || !isImplicitPastDurable(entry) || !tryPassFence()) {
           break;
         }
         router.submit(
@@ -268,6 +271,33 @@ final class PublishSession implements Publisher {
       }
     }
     return !queued.isEmpty();
+  }
+
+  /** The present route needs no confirmation, since the producer asks for one before each run. */
+  void setFence(Fence newFence) {
+    fence = newFence;
+    confirmedEpoch = router.getEpoch();
+  }
+
+  private boolean tryPassFence() {
+    long epoch = router.getEpoch();
+    if (fence == null || confirmedEpoch == epoch) {
+      return true;
+    }
+    if (!confirming) {
+      confirming = true;
+      fence.confirmRoute(
+          confirmed -> {
+            confirming = false;
+            if (confirmed) {
+              confirmedEpoch = epoch;
+              context.wakeAt(context.getNow());
+            } else if (!queued.isEmpty()) {
+              refuseQueued(RefusalReason.NO_SECOND_SERVER);
+            }
+          });
+    }
+    return false;
   }
 
   private boolean isShareable(Frontier token) {

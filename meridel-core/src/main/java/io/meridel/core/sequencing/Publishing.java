@@ -25,11 +25,13 @@ import io.meridel.wire.UnknownPast;
 import io.meridel.wire.peer.SequencingFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +49,11 @@ public final class Publishing {
   private final Admission admission;
 
   private final SequencerSelector selector;
-  private final List<Router> routers;
+  private final IntFunction<Router> routerFactory;
+
+  /** The first fenced producer adds the one at {@link Router#FENCED_INDEX}. */
+  private final List<Router> routers = new ArrayList<>();
+
   private final HeldRouter heldRouter;
   private final PredecessorProbe probe;
   private final LocalControlWriter localControlWriter;
@@ -101,20 +107,18 @@ public final class Publishing {
             sequencer,
             () -> busySessions.forEach(PublishSession::onHeldRouteFailure));
     this.selector = new SequencerSelector(context, links);
-    this.routers =
-        IntStream.range(0, Stripes.MAX_COUNT)
-            .mapToObj(
-                index ->
-                    new Router(
-                        index,
-                        context,
-                        links,
-                        streams,
-                        admission,
-                        sequencer,
-                        selector,
-                        () -> resubmitRuns(index)))
-            .toList();
+    this.routerFactory =
+        index ->
+            new Router(
+                index,
+                context,
+                links,
+                streams,
+                admission,
+                sequencer,
+                selector,
+                () -> resubmitRuns(index));
+    IntStream.range(0, Stripes.MAX_COUNT).mapToObj(routerFactory).forEach(routers::add);
     this.admissionControl =
         new AdmissionControl(
             context,
@@ -185,16 +189,23 @@ public final class Publishing {
 
   private Publisher openSession(
       ProducerId producer, Publisher.Listener client, Publisher.Listener outcomes) {
-    nextRouterIndex = (nextRouterIndex + 1) % routers.size();
+    nextRouterIndex = (nextRouterIndex + 1) % Stripes.MAX_COUNT;
+    Publisher.Fence fence = client.getFence();
+    if (fence != null && routers.size() == Router.FENCED_INDEX) {
+      routers.add(routerFactory.apply(Router.FENCED_INDEX));
+    }
     PublishSession session =
         new PublishSession(
             this,
-            routers.get(nextRouterIndex),
+            routers.get(fence == null ? nextRouterIndex : Router.FENCED_INDEX),
             context,
             admission,
             producer,
             client.isPredecessorInToken(),
             outcomes);
+    if (fence != null) {
+      session.setFence(fence);
+    }
     return new ResendChecker(
         this,
         admission,
@@ -293,7 +304,7 @@ public final class Publishing {
     selector.setArrivalsLate(routers.stream().anyMatch(Router::hasLateArrivals));
     long selected = selector.select();
     int stripeCount = selector.selectStripeCount();
-    routers.forEach(router -> router.tick(selected, stripeCount));
+    routers.forEach(router -> router.tick(router.adaptSelection(selected), stripeCount));
     heldRouter.tick(selected);
     probe.tick();
     historyChecks.tick();

@@ -5,6 +5,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.LoadSignals;
 import io.meridel.core.stream.StreamTable;
+import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   /** A planned change of stream waits this long for arrivals, and then resends those runs. */
   private static final long MAX_DRAIN_WAIT_MICROS = 500 * Context.MILLISECOND;
+
+  /** The index of the router for fenced producers, which follows those of the stripes. */
+  static final int FENCED_INDEX = Stripes.MAX_COUNT;
 
   private record Outstanding(
       int byteCount, long submittedAt, Consumer<Submission.Receipt> onStored) {}
@@ -73,7 +77,11 @@ final class Router {
     this.sequencer = sequencer;
     this.selector = selector;
     this.onFailure = onFailure;
-    connect(context.getSelfId());
+    connect(routerIndex == FENCED_INDEX ? adaptSelection(selector.select()) : context.getSelfId());
+  }
+
+  long getEpoch() {
+    return epoch;
   }
 
   /** Returns whether submissions must wait for a planned change of stream. */
@@ -186,8 +194,15 @@ final class Router {
   /** Completes the stored runs that have arrived here. */
   void completeReceived() {
     if (arrivals.completeReceived() && draining && isIdle()) {
-      connect(selector.select());
+      connect(adaptSelection(selector.select()));
     }
+  }
+
+  /** A run in this server's own stream would outlast a cut, and be stored at the heal. */
+  long adaptSelection(long selected) {
+    return routerIndex == FENCED_INDEX && selected == context.getSelfId()
+        ? selector.selectPeer()
+        : selected;
   }
 
   private boolean isIdle() {
@@ -224,7 +239,7 @@ final class Router {
     if (local != null) {
       local.discardRoute(epoch);
     }
-    connect(selector.select());
+    connect(adaptSelection(selector.select()));
     if (resubmit) {
       context.logDebug("resending unacknowledged runs to sequencer " + Ids.format(target));
       onFailure.run();

@@ -109,7 +109,8 @@ public final class Sequencer {
   }
 
   public void onForward(Peer sender, SequencingFrame.Forward forward) {
-    RouteKey key = new RouteKey(sender, Math.floorMod(forward.routerIndex(), Stripes.MAX_COUNT));
+    RouteKey key =
+        new RouteKey(sender, Math.floorMod(forward.routerIndex(), Router.FENCED_INDEX + 1));
     InboundRoute route = routes.get(key);
     if (forward.index() == 0) {
       if (route != null) {

@@ -51,6 +51,14 @@ final class SequencerSelector {
     return selected;
   }
 
+  /** Returns the candidate after this server, or this server if there is no other. */
+  long selectPeer() {
+    List<Long> candidates = rankCandidates();
+    return candidates.isEmpty()
+        ? context.getSelfId()
+        : candidates.get((candidates.indexOf(context.getSelfId()) + 1) % candidates.size());
+  }
+
   private long computeSelection() {
     long self = context.getSelfId();
     List<Long> candidates = rankCandidates();

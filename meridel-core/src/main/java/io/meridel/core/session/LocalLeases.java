@@ -450,6 +450,21 @@ final class LocalLeases {
       confirmWith(deliveryRounds, Frontier.EMPTY, action);
     }
 
+    @Override
+    public void confirmRoute(Consumer<Boolean> onResult) {
+      rounds.confirm(
+          quorums,
+          Frontier.EMPTY,
+          () -> false,
+          confirmed -> {
+            if (fenced || confirmed || environment.findSendBlockReason() == null) {
+              onResult.accept(!fenced);
+            } else {
+              confirmRoute(onResult);
+            }
+          });
+    }
+
     private void confirmWith(QuorumRounds source, Frontier token, Runnable action) {
       if (fenced) {
         listener.onSuperseded();

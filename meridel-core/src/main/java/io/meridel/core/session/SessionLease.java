@@ -34,6 +34,12 @@ public interface SessionLease {
    */
   void confirmDeliveries(Runnable action);
 
+  /**
+   * Passes to {@code onResult} whether the connection's messages may still be stored, which they
+   * may not after a later claim. A server that can store them and reaches no witness gets true.
+   */
+  void confirmRoute(Consumer<Boolean> onResult);
+
   /** Returns the fingerprints of all delivered messages that the client may resend, or null. */
   @Nullable Set<Integer> findFingerprints();
 

@@ -319,6 +319,14 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
+  /** Only these runs are resent under new ids, and have a lease that a later connection ends. */
+  @Override
+  public Publisher.@Nullable Fence getFence() {
+    return recorder.isPersistent() && waitingRuns.getFirst().kind == Kind.UNNAMED
+        ? recorder::confirmRoute
+        : null;
+  }
+
   @Override
   public UnknownPast getUnknownPast() {
     InboundRun run = waitingRuns.peekFirst();

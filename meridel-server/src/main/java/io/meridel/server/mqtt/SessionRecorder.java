@@ -196,6 +196,11 @@ final class SessionRecorder {
     deliveryQueue.addAction(Frontier.EMPTY, action);
   }
 
+  /** Runs on the node's thread. See {@link SessionLease#confirmRoute}. */
+  void confirmRoute(Consumer<Boolean> onResult) {
+    Objects.requireNonNull(lease).confirmRoute(onResult);
+  }
+
   /** Returns whether {@link #runWhenCurrent} can be skipped. */
   boolean isCurrent() {
     return Objects.requireNonNull(lease).isCurrent(loop.getMonotonicMicros());

@@ -39,6 +39,7 @@ public final class PublishSession {
   private final boolean pacedByClient;
   private final boolean predecessorInToken;
   private final boolean exemptFromDrain;
+  private final Publisher.@Nullable Fence fence;
   private final UnknownPast unknownPast;
   private final NodeLoop loop;
   private final Executor executor;
@@ -86,6 +87,11 @@ public final class PublishSession {
       return UnknownPast.DEFAULT;
     }
 
+    /** See {@link Publisher.Listener#getFence}. */
+    default Publisher.@Nullable Fence getFence() {
+      return null;
+    }
+
     /** See {@link Publisher.Listener#isExemptFromDrain}. */
     default boolean isExemptFromDrain() {
       return false;
@@ -111,6 +117,7 @@ public final class PublishSession {
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
     this.predecessorInToken = listener.isPredecessorInToken();
+    this.fence = listener.getFence();
     this.exemptFromDrain = listener.isExemptFromDrain();
     this.unknownPast = listener.getUnknownPast();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
@@ -369,6 +376,11 @@ public final class PublishSession {
     @Override
     public UnknownPast getUnknownPast() {
       return unknownPast;
+    }
+
+    @Override
+    public Publisher.@Nullable Fence getFence() {
+      return fence;
     }
 
     @Override

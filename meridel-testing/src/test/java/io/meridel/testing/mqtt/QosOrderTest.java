@@ -31,7 +31,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What keeps the lower QoS levels in order, at a paused server and behind QoS 2. */
@@ -149,6 +152,60 @@ class QosOrderTest {
     waitUntil("the last message is delivered", () -> payloads.contains("end"));
 
     assertThat(payloads).as("the order after the heal").containsExactly("hold", "release", "end");
+  }
+
+  /** One of the servers is the site's sequencer. The slow links keep the hold in flight. */
+  @ParameterizedTest
+  @CsvSource({"site1-1, site1-2", "site1-2, site1-3", "site1-3, site1-1"})
+  void cutOffServerStoresNoHoldOfAPersistentSessionAfterItsRelease(String owner, String other)
+      throws IOException, InterruptedException {
+    List<String> payloads = harness.collectPayloads(other, "track");
+    String hold = createLargeHold();
+    try (Socket first = connect(owner, false)) {
+      setSiteBandwidth(200_000);
+      send(first, createPublish(hold));
+      Thread.sleep(500);
+      cluster.changeNetwork(network -> network.cut(owner, harness.getServersExcept(owner)));
+      setSiteBandwidth(0);
+      cluster.waitForView(harness.getServersExcept(owner), TIMEOUT);
+      try (Socket moved = connect(other, false)) {
+        for (String payload : List.of(hold, "release")) {
+          send(moved, createPublish(payload));
+          assertThat(moved.getInputStream().readNBytes(4)).startsWith(PUBACK);
+        }
+      }
+    }
+    cluster.changeNetwork(NetworkFaults::healAll);
+    cluster.waitForView("site1", TIMEOUT);
+    // This CONNACK waits for the outcomes of the first connection's messages.
+    try (Socket returned = connect(owner, false)) {
+      send(returned, createPublish("end"));
+      waitUntil("the last message is delivered", () -> payloads.contains("end"));
+    }
+
+    assertThat(payloads.stream().map(payload -> payload.substring(0, 3))).endsWith("rel", "end");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site1-1, site1-2", "site1-1, site1-3"})
+  void persistentSessionsMessageOutlastsAPausedPeerAndIsStoredOnce(String owner, String peer)
+      throws IOException {
+    List<String> payloads = harness.collectPayloads(owner, "track");
+    try (Socket socket = connect(owner, false)) {
+      for (String payload : List.of("first", "hold", "release", "end")) {
+        if (payload.equals("hold")) {
+          cluster.pauseServers(peer);
+        } else if (payload.equals("end")) {
+          cluster.resumeServers(peer);
+          cluster.waitForView("site1", TIMEOUT);
+        }
+        send(socket, createPublish(payload));
+        assertThat(socket.getInputStream().readNBytes(4)).startsWith(PUBACK);
+      }
+    }
+    waitUntil("the last message is delivered", () -> payloads.contains("end"));
+
+    assertThat(payloads).containsExactly("first", "hold", "release", "end");
   }
 
   @Test
@@ -372,6 +429,19 @@ class QosOrderTest {
               Unpooled.copiedBuffer("hold", UTF_8)));
       assertThat(input.read()).isEqualTo(PUBACK);
     }
+  }
+
+  private static String createLargeHold() {
+    byte[] noise = new byte[600_000];
+    new Random(1).nextBytes(noise);
+    return "hold" + Base64.getEncoder().encodeToString(noise);
+  }
+
+  /** 0 is no limit. */
+  private void setSiteBandwidth(long bytesPerSecond) throws IOException {
+    cluster.changeNetwork(
+        network ->
+            network.changeLinks("site1", "site1", link -> link.withBandwidth(bytesPerSecond)));
   }
 
   private static List<String> listValues(MeridelClient client) {
