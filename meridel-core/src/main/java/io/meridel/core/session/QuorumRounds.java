@@ -128,8 +128,17 @@ final class QuorumRounds {
 
   /** Returns a server outside the view for which {@code quorum} may be waiting, or null. */
   @Nullable Long findAbsentServer(Quorum quorum) {
-    return sets.findAbsentServer(
-        quorum, server -> server == context.getSelfId() || environment.isInView(server));
+    Long absent =
+        sets.findAbsentServer(
+            quorum, server -> server == context.getSelfId() || environment.isInView(server));
+    if (absent != null || isReachable(quorum)) {
+      return absent;
+    }
+    return sets.resolveSuccessors(quorum).stream()
+        .flatMap(resolved -> sets.listUsable(resolved).stream())
+        .filter(witness -> !environment.isConnected(witness))
+        .findFirst()
+        .orElse(null);
   }
 
   void runCycle() {

@@ -117,8 +117,8 @@ public interface SessionLease {
     void onRefused(RefusalReason reason, String detail);
 
     /**
-     * The session may be in use at {@code owner}, on another side of a split. In place of a retired
-     * owner, this is one of its witnesses.
+     * The session may be in use at {@code owner}, on another side of a split. In place of an owner
+     * that is retired or in reach, this is one of its witnesses.
      */
     void onOwnerUnreachable(String owner);
 

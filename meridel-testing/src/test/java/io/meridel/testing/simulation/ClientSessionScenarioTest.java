@@ -243,8 +243,8 @@ class ClientSessionScenarioTest {
     endFault.run();
     scenario.runFor(5 * SECOND);
 
-    assertThat(new Connection(scenario, "site1-1", KEY).outcome).isEqualTo("catching_up");
-    assertThat(new Connection(scenario, "site2-1", KEY).outcome).isEqualTo("catching_up");
+    assertThat(new Connection(scenario, "site1-1", KEY).outcome).matches("unreachable site1-[23]");
+    assertThat(new Connection(scenario, "site2-1", KEY).outcome).matches("unreachable site1-[23]");
     Connection other = new Connection(scenario, "site1-1", new SessionKey("crew", "other"));
     assertThat(other.write("new on this side")).isPositive();
 

@@ -79,6 +79,18 @@ class SessionQuorumScenarioTest {
   }
 
   @Test
+  void refusalNamesAWitnessWhileTheOwnerRunsWithoutAny() {
+    Scenario scenario = new Scenario(2, 3);
+    connect(scenario, "site1-1").write("first");
+    listServers(scenario, "site1-2", "site1-3").forEach(SimulatedServer::kill);
+    scenario.runFor(4 * SECOND);
+
+    for (String server : List.of("site1-1", "site2-1")) {
+      assertThat(connect(scenario, server).outcome).matches("unreachable site1-[23]");
+    }
+  }
+
+  @Test
   void serversOfAnIsolatedSiteFailOneAfterAnother() {
     Scenario scenario = new Scenario(2, 5);
     scenario.isolate(scenario.simulation.getSite(1));
