@@ -122,6 +122,12 @@ public final class Drain {
           if (started) {
             throw AdminException.createConflict("the drain was cancelled");
           }
+          // A peer's last state can predate the command, and the end of that peer's drain.
+          if (countCustodians(self) < 2
+              && context.getAge(startedAt) < Timing.DISCOVERY_TIMEOUT_MICROS) {
+            report("waiting for two other servers that can be custodians");
+            return;
+          }
           requireTwoCustodians(self);
         }
         started = true;

@@ -79,19 +79,22 @@ public abstract class Operation {
 
   /** Refuses unless this server reaches two servers, itself included, that can be custodians. */
   final void requireTwoCustodians(Collection<Long> excluded) {
-    long count =
-        Stream.concat(
-                Stream.of(context.getSelfId()),
-                links.getLivePeers().stream().filter(links::isSecondServer).map(Peer::getId))
-            .filter(server -> !excluded.contains(server) && !links.isLeaving(server))
-            .count();
+    long count = countCustodians(excluded);
     if (count < 2) {
       throw AdminException.createConflict(
           context.getSelf().name()
               + " reaches only "
               + count
-              + " of the 2 servers, itself included, that must remain as custodians");
+              + " of the 2 servers that must remain as custodians");
     }
+  }
+
+  final long countCustodians(Collection<Long> excluded) {
+    return Stream.concat(
+            Stream.of(context.getSelfId()),
+            links.getLivePeers().stream().filter(links::isSecondServer).map(Peer::getId))
+        .filter(server -> !excluded.contains(server) && !links.isLeaving(server))
+        .count();
   }
 
   final String formatNames(Collection<Long> servers) {

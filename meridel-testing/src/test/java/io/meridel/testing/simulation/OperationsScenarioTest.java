@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +102,24 @@ class OperationsScenarioTest {
         .isEqualTo(Operation.State.DONE);
     holders.forEach(simulation::removeServer);
     scenario.finish();
+  }
+
+  @Test
+  void drainDirectlyAfterAnotherServersCancellationIsNotRefused() {
+    Simulation simulation = createScenario(Settings.createUniform(3, 1)).simulation;
+    for (SimulatedServer server : simulation.getServers()) {
+      assertThat(
+              SimulatedCommand.start(simulation, server, admin -> admin.startDrain())
+                  .await()
+                  .message())
+          .startsWith("drained");
+      AtomicBoolean cancelled = new AtomicBoolean();
+      server
+          .getProcess()
+          .execute(
+              () -> server.getNode().getAdministration().drain.cancel(() -> cancelled.set(true)));
+      simulation.waitUntil("the drain is cancelled", SECOND, cancelled::get);
+    }
   }
 
   /** A group's join is sealed after the hand-over, and reaches no server that remains. */
