@@ -275,7 +275,7 @@ class AbsentSessionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "time-6", message = "(?s).*CONNECTION_REFUSED_USE_ANOTHER_SERVER.*")
+  @ExpectedFailure(bug = "time-7", message = "(?s).*CONNECTION_REFUSED_USE_ANOTHER_SERVER.*")
   void continuesAtItsOwnServerAfterADiskReplacement() throws IOException {
     connect("site1-2", "board", "track/#").close();
     publishAndTurnLogOver("hold");
@@ -289,7 +289,7 @@ class AbsentSessionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "time-6", message = "(?s).*site1-2 lacks unacknowledged messages.*")
+  @ExpectedFailure(bug = "time-7", message = "(?s).*site1-2 lacks unacknowledged messages.*")
   void durableSubscriptionContinuesAtItsOwnServerAfterADiskReplacement() throws IOException {
     SubscriptionOptions options =
         new SubscriptionOptions().setDurableName("board").addFilter("track/#");

@@ -1,4 +1,4 @@
-# time-6: A client that knows only a replaced server is refused there (open)
+# time-7: A client that knows only a replaced server is refused there (open)
 
 **Found by** `bin/audit-local --minutes 10 --log-budget 512MiB --seed 713377010`.
 
