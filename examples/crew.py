@@ -6,10 +6,10 @@
 
 `assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
 delivered once. Repeat it with the same `--after`, the output of `meridel token` from before the
-first attempt, and it also stays behind the other desks' earlier assignments across a split. `board`
-saves its cursor together with the assignments, so it applies each message once however often it is
-killed and whichever server it uses next. A secured cluster also needs `--credentials FILE` before
-the command.
+first attempt, and it also stays behind the other desks' earlier assignments across a split. Without
+it, a desk that has changed sites is held while its previous site is cut off. `board` saves its
+cursor together with the assignments, so it applies each message once however often it is killed and
+whichever server it uses next. A secured cluster also needs `--credentials FILE` before the command.
 """
 
 import argparse
@@ -91,8 +91,10 @@ def assign_driver(arguments: argparse.Namespace) -> None:
     values = {
         "producer": arguments.desk,
         "sequence": str(arguments.sequence),
-        "after": arguments.after,
+        "after": "",
     }
+    if arguments.after:
+        values["first-token"] = arguments.after
 
     def publish_assignment(client: Any, *_: Any) -> None:
         properties = create_properties(PacketTypes.PUBLISH, values)

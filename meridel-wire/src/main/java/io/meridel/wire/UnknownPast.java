@@ -1,7 +1,5 @@
 package io.meridel.wire;
 
-import java.util.List;
-
 /**
  * Where the runs of a session may have causes that their tokens lack.
  *
@@ -15,8 +13,4 @@ public record UnknownPast(PreviousServers servers, long lastResendSequence) {
   /** Applies to a client that states nothing. */
   public static final UnknownPast DEFAULT =
       new UnknownPast(PreviousServers.NONE, UNDECLARED_SEQUENCE);
-
-  public UnknownPast(List<Long> serverIds, long lastResendSequence) {
-    this(new PreviousServers(serverIds, List.of(), Frontier.EMPTY), lastResendSequence);
-  }
 }

@@ -11,6 +11,7 @@ import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
@@ -330,8 +331,8 @@ final class InboundFlow implements PublishSession.Listener {
   @Override
   public UnknownPast getUnknownPast() {
     InboundRun run = waitingRuns.peekFirst();
-    return run != null && storedNames.contains(run.first.producer())
-        ? new UnknownPast(List.of(), 0)
+    return run != null && (run.hasKnownPast || storedNames.contains(run.first.producer()))
+        ? new UnknownPast(PreviousServers.NONE, 0)
         : UnknownPast.DEFAULT;
   }
 

@@ -54,6 +54,9 @@ final class InboundRun {
    */
   boolean replacesClientValues;
 
+  /** Whether the app says that {@code after} covers the causes of every earlier copy. */
+  boolean hasKnownPast;
+
   /** Whether the session must fix and store {@code firstToken}. */
   boolean needsFirstToken;
 
@@ -136,6 +139,7 @@ final class InboundRun {
   void add(Publication message) {
     Objects.requireNonNull(builder)
         .add(message.subject(), message.encodedHeaders(), message.payload());
+    hasKnownPast = message.hasFirstToken();
     count++;
   }
 

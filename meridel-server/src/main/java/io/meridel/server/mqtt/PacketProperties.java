@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PacketProperties(MqttProperties properties) {
   static final String AFTER = "after";
+  static final String FIRST_TOKEN = "first-token";
   static final String FROM = "from";
   static final String PRODUCER = "producer";
   static final String SEQUENCE = "sequence";
@@ -58,6 +59,7 @@ record PacketProperties(MqttProperties properties) {
   /** Returns whether the packet uses Meridel's properties in a way that an app's own cannot. */
   boolean requestsContract(boolean connect) {
     return listValues(AFTER).stream().anyMatch(PacketProperties::isToken)
+        || (!connect && !listFirstTokens().isEmpty())
         || (connect && !(listValues(PRODUCER).isEmpty() && listValues(FROM).isEmpty()));
   }
 
@@ -87,6 +89,23 @@ record PacketProperties(MqttProperties properties) {
       }
     }
     return token;
+  }
+
+  /** Returns the join of the {@code first-token} properties, or null if there is none. */
+  @Nullable Frontier parseFirstToken(long clusterId) {
+    return listFirstTokens().stream()
+        .map(value -> parseToken(FIRST_TOKEN, value, clusterId))
+        .reduce(Frontier::join)
+        .orElse(null);
+  }
+
+  /** Any other value of that key is the app's own. */
+  static boolean isFirstToken(String value) {
+    return !value.isEmpty() && isToken(value);
+  }
+
+  private List<String> listFirstTokens() {
+    return listValues(FIRST_TOKEN).stream().filter(PacketProperties::isFirstToken).toList();
   }
 
   Subscription.@Nullable Start parseFrom(long clusterId) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A validated message from a PUBLISH packet or a will.
  *
  * @param payload borrowed from the packet
+ * @param hasFirstToken whether {@code after} covers the causes of every earlier copy
  * @param producer the named producer, or null for the session's own
  * @param sequence the named producer's sequence number, or 0
  * @param producerInferred whether {@code producer} and {@code sequence} may be the app's own,
@@ -35,6 +36,7 @@ record Publication(
     ByteBuffer payload,
     boolean retained,
     Frontier after,
+    boolean hasFirstToken,
     @Nullable ProducerId producer,
     long sequence,
     boolean producerInferred) {
@@ -68,6 +70,7 @@ record Publication(
         pair ->
             switch (pair.key) {
               case PacketProperties.AFTER -> PacketProperties.isToken(pair.value);
+              case PacketProperties.FIRST_TOKEN -> PacketProperties.isFirstToken(pair.value);
               case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
               default -> false;
             };
@@ -75,12 +78,15 @@ record Publication(
     byte[] headers = Header.encodeAll(headerList);
     config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
     ProducerId producer = named || inferred ? properties.parseProducer() : null;
+    Frontier after = properties.parseAfter(config.clusterId(), contractRequested);
+    Frontier firstToken = properties.parseFirstToken(config.clusterId());
     return new Publication(
         subject,
         headers,
         payload,
         headerList.contains(RetainedBlocks.MARKER),
-        properties.parseAfter(config.clusterId(), contractRequested),
+        firstToken == null ? after : after.join(firstToken),
+        firstToken != null,
         producer != null ? producer : defaultProducer,
         named || inferred ? properties.parseSequence() : 0,
         inferred);
@@ -89,7 +95,15 @@ record Publication(
   Publication copyPayload() {
     ByteBuffer copy = ByteBuffer.allocate(payload.remaining()).put(payload.duplicate()).flip();
     return new Publication(
-        subject, encodedHeaders, copy, retained, after, producer, sequence, producerInferred);
+        subject,
+        encodedHeaders,
+        copy,
+        retained,
+        after,
+        hasFirstToken,
+        producer,
+        sequence,
+        producerInferred);
   }
 
   Publication withoutRetain() {
@@ -103,6 +117,7 @@ record Publication(
         payload,
         false,
         after,
+        hasFirstToken,
         producer,
         sequence,
         producerInferred);

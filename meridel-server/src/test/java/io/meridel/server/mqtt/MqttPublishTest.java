@@ -231,6 +231,25 @@ class MqttPublishTest {
   }
 
   @Test
+  void firstTokenIsADependencyAndMakesThePastKnown() throws IOException {
+    RawMqttClient client = connect("a");
+    String token = formatToken(REMOTE);
+    client.send(
+        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1", "first-token", token),
+        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1", "after", token),
+        createPublish("a", 1, 3, false, "producer", "crew", "sequence", "1", "first-token", "x"));
+    for (int packetId = 1; packetId <= 3; packetId++) {
+      client.receiveReply(PUBACK, packetId);
+    }
+
+    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
+    assertThat(pasts)
+        .containsExactly(
+            new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT, UnknownPast.DEFAULT);
+    assertThat(listRuns().getFirst().token()).isEqualTo(REMOTE);
+  }
+
+  @Test
   void onlyTheFirstSessionOfANameHasAnUnknownPast() throws IOException {
     RawMqttClient client = connect("a");
     client.send(

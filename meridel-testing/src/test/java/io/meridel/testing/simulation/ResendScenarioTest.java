@@ -102,6 +102,26 @@ class ResendScenarioTest {
     assertThat(message.isHeld()).as("the first message is held").isFalse();
   }
 
+  /** No message of the name is unreachable. */
+  @Test
+  @ExpectedFailure(bug = "crew-1", message = "the new message is held")
+  void undeclaredNewMessageIsNotHeldWhileTwoServersOfItsPreviousSiteAreDown() {
+    Scenario sites = new Scenario(2, 4);
+    SimulatedClient client = sites.simulation.addClient(sites.getServer("site2-1"));
+    client.useDigests(Long.MAX_VALUE);
+    sites.publishAndWait(client);
+    sites.runFor(3 * SECOND);
+    sites.simulation.getSite(2).subList(2, 4).forEach(SimulatedServer::kill);
+    sites.runFor(3 * SECOND);
+    client.moveTo(sites.getServer("site1-1"));
+    SentMessage message = client.publish();
+    client.restartWithoutToken(0);
+    sites.runFor(5 * SECOND);
+
+    assertThat(message.isStored()).isTrue();
+    assertThat(message.isHeld()).as("the new message is held").isFalse();
+  }
+
   @Test
   @ExpectedFailure(bug = "record-5", message = "the state after a heal that delivers nothing")
   void duplicateDoesNotChangeTheState() {
