@@ -424,6 +424,18 @@ class NamedProducerScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "trace-2", message = "the order of the resent hold and its release")
+  void outcomeOfAResendPrecedesTheSuccessorOfItsFirstCopy() {
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier release = publishUndigested(north, ProducerId.hashName("crew"), 1, hold);
+    Frontier resend = publish(north, 1, SendHistory.SENT, Frontier.EMPTY, "hold").getToken();
+
+    assertThat(north.getNode().compareTokens(resend, release))
+        .as("the order of the resent hold and its release")
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  @Test
   @ExpectedFailure(bug = "orderfix-5", message = "the order during the split")
   void tokenAfterAnOpenGapComparesDuringTheSplit() {
     splitSites();
