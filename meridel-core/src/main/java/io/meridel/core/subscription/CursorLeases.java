@@ -83,6 +83,7 @@ public final class CursorLeases {
    * that, by the names of their pins.
    */
   public Map<String, String> findSpillReaders(Frontier floor) {
+    releaseExpiredLeases();
     Map<String, String> clientsByPin = new HashMap<>();
     for (Lease lease : leasesByKey.values()) {
       if (!lease.client().pinName().isEmpty()
@@ -106,12 +107,16 @@ public final class CursorLeases {
 
   /** Returns an index before which no lease needs anything, or the maximum. */
   long findLowestIndex() {
+    releaseExpiredLeases();
+    cursors.refreshLowest(locator.journal().getFirstIndex());
+    return cursors.getLowestIndex();
+  }
+
+  private void releaseExpiredLeases() {
     while (!leasesByKey.isEmpty()
         && context.getAge(leasesByKey.firstEntry().getValue().renewedAtMicros())
             >= HistoryReaders.STALL_TIMEOUT_MICROS) {
       releaseLease(leasesByKey.firstEntry().getKey());
     }
-    cursors.refreshLowest(locator.journal().getFirstIndex());
-    return cursors.getLowestIndex();
   }
 }

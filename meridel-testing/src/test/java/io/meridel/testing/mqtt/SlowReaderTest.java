@@ -121,6 +121,32 @@ class SlowReaderTest {
     LocalCluster cluster =
         harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
     MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-2"));
+    int storedCount = spillBacklog(cluster, publisher);
+
+    delayNanos = Duration.ofMillis(200).toNanos();
+    try (AutoCloseable _ = subscribeMqtt(cluster, "bulk/#", 1, true, 0)) {
+      storedCount = publishUntilRefused(publisher, storedCount);
+      Thread.sleep(Duration.ofSeconds(5));
+      readRemainder(publisher, storedCount);
+    }
+  }
+
+  @Test
+  void sessionThatStallsInItsSpillFilesStopsNoSendForLong() throws Exception {
+    LocalCluster cluster =
+        harness.start(ClusterSpec.create(1, 3).withSettings(Map.of("logBudget", "64MiB")));
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1-1"));
+    int storedCount = spillBacklog(cluster, publisher);
+
+    try (SessionClient stalled =
+        new SessionClient(cluster.describeServer("site1-1").mqtt(), "slow", 3600)) {
+      assertThat(stalled.connectAck.isSessionPresent()).isTrue();
+      publishRemainder(publisher, storedCount);
+    }
+  }
+
+  /** Leaves an absent session with matches below the quota, and returns their number. */
+  private int spillBacklog(LocalCluster cluster, MeridelClient publisher) throws Exception {
     subscribeMqtt(cluster, "bulk/#", 1, true, 0).close();
     int storedCount = publishUntilRefused(publisher, 0, 1_500);
     byte[] payload = new byte[256 << 10];
@@ -129,13 +155,7 @@ class SlowReaderTest {
       random.nextBytes(payload);
       assertThat(publisher.publish("other", payload)).succeedsWithin(TIMEOUT);
     }
-
-    delayNanos = Duration.ofMillis(200).toNanos();
-    try (AutoCloseable _ = subscribeMqtt(cluster, "bulk/#", 1, true, 0)) {
-      storedCount = publishUntilRefused(publisher, storedCount);
-      Thread.sleep(Duration.ofSeconds(5));
-      readRemainder(publisher, storedCount);
-    }
+    return storedCount;
   }
 
   private void outrunSession(int qos, long delayMillis) throws Exception {
