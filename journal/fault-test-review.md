@@ -521,3 +521,18 @@ These verdicts are the first reviewer's. "Passes" is a single run against commit
 | `SuccessiveWipes`, `RecoveryTest`, `RandomSessionTest`, `DisabledRuleTest`, `AbsentSessionTest`, `QosOrderTest`, `WillTest`, `TlsKeyTest`, `ResendScenarioTest`, `SegmentedLogTest`, `bin/test` | Stricter | Exemptions, avoiding set-ups and expected failures are gone. All 19,000 dropped digests must be freed. |
 | `PublishOutcomeTest`, `OperationsScenarioTest`, `CheckpointGrowthScenarioTest`, `RetainedResendTest`, `RetainedScenarioTest`, `RetainedStateTest`, `RetainedMessageTest`, `HeldMessageScenarioTest`, `DurableDeletionScenarioTest`, `MqttSubscribeTest`, `PublishingTest`, `DamageTest` | As strict | Fixes changed the outcome or made the old set-up impossible, and the expectations are exact. |
 | `ProducerStateTest`, `UserChangesTest`, `FakeNode`, `EmptyRetainedSource`, `SlowDisk`, `NamedProducerScenarioTest`, `DiskRemovalScenarioTest`, `DurableFailureScenarioTest`, `DurableRunbookScenarioTest`, `ClientSessionScenarioTest`, `FailoverScenarioTest`, `RetainedLimitsTest`, `LagEstimatorTest`, `LivenessChecker` | As strict | They follow interfaces, add cases or take more samples. Every earlier assertion remains. |
+
+### Changes since commit e99edb4e
+
+The second model read every later change to an existing test, oracle or checker.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| The expected failure of [backlogfix-1](backlogfix-1-concurrent-starts.md) | Weaker, and restored | A test that requires a gap event had replaced it, but the message is still not delivered. Both now exist. |
+| `RetainedResendTest` | Weaker, and restored | It restored the receipts only of a connection's last write. It again covers a crash too. |
+| `SlowReaderTest.persistentSessionThatOtherServersOutrunMissesNothing` | Stricter for loss, and weaker for sends | It passes at QoS 0 and 1, through a pause beyond the stall timeout. Sends may now be refused until the reader speeds up, which is K7's open cost. QoS 2 is an expected failure. |
+| `CopyOracle`, `SimulatedClient` | Stricter | Any added server exempted a run's later messages from the check across sites. Now only a cause is exempt whose second copies are all outside the answering roster, which is [causal-2](causal-2-peer-answers-for-failed-server.md). |
+| `DurableRunbookScenarioTest`, `NamedProducerScenarioTest`, `QosOrderTest`, `DurableMergeScenarioTest` | Stricter | Expected failures now pass with the same or more assertions. K12's remainder has a new one. |
+| `ClientSessionScenarioTest` | As strict | The same two connections are refused, with a reason that names a server. |
+| `NativeProtocolTest.pongWaitsForTheNodeThread` | As strict | Its set-up had a race. The assertions are unchanged. |
+| `AbsentSessionTest`, `UserChangesTest`, `ComponentBarrierScenarioTest`, `RetainedScenarioTest`, `RetentionScenarioTest`, `DurableFailureScenarioTest`, `MqttPublishTest`, `DurableApp`, `SimulatedDurable` | As strict | They follow interfaces, or share a set-up with new cases. |
