@@ -44,12 +44,8 @@ final class ClientPresence {
    */
   static List<Long> listHashes(SessionLease.Request request) {
     long userHash = Ids.hashName(request.key().user());
-    long clientHash = hashKey(request.key());
+    long clientHash = Ids.mix(userHash, Ids.hashName(request.key().clientId()));
     return request.keyGenerated() ? List.of(Ids.mix(userHash, 0), clientHash) : List.of(clientHash);
-  }
-
-  static long hashKey(SessionKey key) {
-    return Ids.mix(Ids.hashName(key.user()), Ids.hashName(key.clientId()));
   }
 
   /** Runs {@code onRecorded} once all that the connection publishes will follow its record. */

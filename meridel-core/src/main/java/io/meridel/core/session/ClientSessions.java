@@ -38,7 +38,6 @@ public final class ClientSessions implements SessionStore {
   private final ClientPresence presence;
   private final MergeBarrier mergeBarrier;
   private final Wills wills;
-  private final CleanReceipts cleanReceipts;
   private final HolderQueries holderQueries;
   private final SessionCoverage coverage;
   private final LocalLeases leases;
@@ -74,7 +73,6 @@ public final class ClientSessions implements SessionStore {
     presence = new ClientPresence(context, absentSites, writer);
     mergeBarrier = new MergeBarrier(context, roster, environment, absentSites, presence, table);
     wills = new Wills(context, environment, writer);
-    cleanReceipts = new CleanReceipts(context, environment::getBudgetBytes);
     holderQueries = new HolderQueries(context, roster, environment, this::getHistory);
     coverage = new SessionCoverage(context, roster, environment, this);
     leases =
@@ -90,7 +88,6 @@ public final class ClientSessions implements SessionStore {
             mergeBarrier,
             presence,
             wills,
-            cleanReceipts,
             holderQueries,
             this::findReadPosition,
             orphanCandidates::add);
@@ -230,7 +227,6 @@ public final class ClientSessions implements SessionStore {
             applyState(reattached);
           }
         }
-        case SessionUpdate.Receipts receipts -> cleanReceipts.apply(receipts);
         case SessionUpdate.Will will -> wills.apply(will);
         case SessionUpdate.Cursors cursors -> table.apply(cursors);
         case SessionUpdate.Presence clients -> presence.apply(clients);
@@ -247,14 +243,12 @@ public final class ClientSessions implements SessionStore {
           SessionUpdate.CODEC.encode(new SessionUpdate.Checkpoint(highestEpoch, table.listAges())));
     }
     wills.listRecords().forEach(record -> updates.add(SessionUpdate.CODEC.encode(record)));
-    cleanReceipts.listRecords().forEach(record -> updates.add(SessionUpdate.CODEC.encode(record)));
     return updates.isEmpty() ? List.of() : List.of(new ControlRecord.SessionUpdates(updates));
   }
 
   /** Forgets all sessions, before the records of a baseline that covers this server's own. */
   public void clear() {
     table.clear();
-    cleanReceipts.clear();
   }
 
   public void onFrame(String senderSite, SessionFrame frame, Consumer<SessionFrame> reply) {
@@ -321,9 +315,6 @@ public final class ClientSessions implements SessionStore {
     observeEpoch(state.key(), state.epoch());
     table.apply(state);
     changedKeys.add(state.key());
-    if (state.status() == SessionStatus.ATTACHED) {
-      cleanReceipts.removeClient(state.key());
-    }
     // A write from before a restart can have overtaken the record that closes its session.
     if (state.owner() == context.getSelfId() && !leases.isWriting(state.key())) {
       orphanCandidates.add(state.key());

@@ -36,7 +36,6 @@ final class LocalLeases {
   private final MergeBarrier mergeBarrier;
   private final ClientPresence presence;
   private final Wills wills;
-  private final CleanReceipts cleanReceipts;
   private final PublishGates gates;
   private final HolderQueries holderQueries;
   private final Function<SessionKey, @Nullable ReadPosition> positions;
@@ -69,7 +68,6 @@ final class LocalLeases {
       MergeBarrier mergeBarrier,
       ClientPresence presence,
       Wills wills,
-      CleanReceipts cleanReceipts,
       HolderQueries holderQueries,
       Function<SessionKey, @Nullable ReadPosition> positions,
       Consumer<SessionKey> onWritingEnded) {
@@ -84,7 +82,6 @@ final class LocalLeases {
     this.mergeBarrier = mergeBarrier;
     this.presence = presence;
     this.wills = wills;
-    this.cleanReceipts = cleanReceipts;
     gates =
         new PublishGates(
             context, wills.getAttempts(), new PauseBarrier(context, roster, environment));
@@ -484,23 +481,6 @@ final class LocalLeases {
                   RefusalReason.NO_SECOND_SERVER, "no witness of this server is reachable");
             }
           });
-    }
-
-    @Override
-    public @Nullable Set<Integer> findFingerprints() {
-      return cleanReceipts.findFingerprints(ClientPresence.hashKey(key));
-    }
-
-    @Override
-    public @Nullable RefusalReason writeFingerprints(
-        List<Integer> fingerprints, long connectionCount, Consumer<Frontier> onStored) {
-      RefusalReason reason = environment.findSendBlockReason();
-      if (reason == null) {
-        long client = ClientPresence.hashKey(key);
-        writer.add(
-            account, new SessionUpdate.Receipts(client, fingerprints, connectionCount), onStored);
-      }
-      return reason;
     }
 
     @Override

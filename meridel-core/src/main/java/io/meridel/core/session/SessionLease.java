@@ -2,8 +2,6 @@ package io.meridel.core.session;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +37,6 @@ public interface SessionLease {
    * may not after a later claim. A server that can store them and reaches no witness gets true.
    */
   void confirmRoute(Consumer<Boolean> onResult);
-
-  /** Returns the fingerprints of all delivered messages that the client may resend, or null. */
-  @Nullable Set<Integer> findFingerprints();
-
-  /**
-   * Stores the fingerprints of retained messages, which must then depend on the token that {@code
-   * onStored} gets. Returns why sends are refused instead, or null.
-   *
-   * @param connectionCount those of this lease so far, or 0 if the last is of a resend
-   */
-  @Nullable RefusalReason writeFingerprints(
-      List<Integer> fingerprints, long connectionCount, Consumer<Frontier> onStored);
 
   /**
    * Thread-safe. Returns whether {@link #confirmCurrent} would not wait, at a time of the caller's

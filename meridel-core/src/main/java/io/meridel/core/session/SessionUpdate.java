@@ -161,16 +161,6 @@ sealed interface SessionUpdate {
   @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
   record Cursors(long server, byte[] report) implements SessionUpdate {}
 
-  /**
-   * Adds to the {@link CleanReceipts} of a client.
-   *
-   * @param connectionCount the fingerprints of its connection so far, or 0 if the last is of a
-   *     resend
-   */
-  @Tag(24)
-  record Receipts(long client, List<Integer> fingerprints, long connectionCount)
-      implements SessionUpdate {}
-
   /** The hashes of clients that were connected at {@code site}; see {@link ClientPresence}. */
   @Tag(4)
   record Presence(String site, List<Long> clients) implements SessionUpdate {}

@@ -224,9 +224,6 @@ final class InboundFlow implements PublishSession.Listener {
         run.blockCount++;
         recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
       }
-      if (run.kind != Kind.NAMED && recorder.recordsFingerprints()) {
-        recordFingerprints(run);
-      }
       if (!run.isNamed() && !recorder.isCurrent()) {
         run.blockCount++;
         recorder.runWhenCurrent(() -> unblock(run));
@@ -472,32 +469,9 @@ final class InboundFlow implements PublishSession.Listener {
     if (!resent) {
       retainedReceipts.release(packet.packetId());
     }
-    if (!resent || !packet.retained()) {
-      return null;
-    }
-    Frontier token = retainedReceipts.findFirstToken(packet.packetId(), checksum);
-    return recorder.lacksFingerprint(packet.computeFingerprint(checksum))
-        ? recorder.getGrantedFrontier()
-        : token;
-  }
-
-  private void recordFingerprints(InboundRun run) {
-    List<PendingAck> acks = run.acks.stream().filter(ack -> ack.packet().retained()).toList();
-    if (acks.isEmpty()) {
-      return;
-    }
-    run.blockCount++;
-    recorder.writeFingerprints(
-        acks.stream().map(ack -> ack.packet().computeFingerprint(ack.receipt().checksum)).toList(),
-        acks.getLast().packet().duplicate(),
-        token -> {
-          run.fingerprintToken = token;
-          unblock(run);
-        },
-        reason -> {
-          run.refusal = reason;
-          unblock(run);
-        });
+    return resent && packet.retained()
+        ? retainedReceipts.findFirstToken(packet.packetId(), checksum)
+        : null;
   }
 
   /** The session's earlier messages are all stored, so the token covers them. */
@@ -658,13 +632,6 @@ final class InboundFlow implements PublishSession.Listener {
   private void publishWaitingRuns() {
     while (!waitingRuns.isEmpty() && waitingRuns.getFirst().blockCount == 0) {
       InboundRun run = waitingRuns.getFirst();
-      if (run.refusal != null) {
-        if (publishedRuns.isEmpty()) {
-          discardWaitingRuns();
-          listener.onRefusal(MqttException.fromRefusal(run.refusal, ""));
-        }
-        return;
-      }
       if (run.needsFirstToken && (!run.isNamed() || run.isInferredAtQos1())) {
         if (publishedRuns.isEmpty()) {
           fixFirstToken(run);
@@ -691,7 +658,7 @@ final class InboundFlow implements PublishSession.Listener {
       publishedRuns.add(waitingRuns.removeFirst());
       nextInPublishSession = run.getNextId();
       long sequence = run.first.sequence();
-      Frontier token = acknowledgedToken.join(run.after).join(run.fingerprintToken);
+      Frontier token = acknowledgedToken.join(run.after);
       if (run.firstToken != null && !run.isNamed()) {
         Frontier clientToken =
             run.replacesClientValues ? token.join(recorder.getGrantedFrontier()) : Frontier.EMPTY;

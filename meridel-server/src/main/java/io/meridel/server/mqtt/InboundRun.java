@@ -2,7 +2,6 @@ package io.meridel.server.mqtt;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
@@ -32,10 +31,6 @@ final class InboundRun {
   /** A QoS 1 or 2 packet that awaits its acknowledgement. */
   record Packet(
       int packetId, int qos, boolean duplicate, boolean retained, boolean tokenRequested) {
-    int computeFingerprint(long checksum) {
-      return (int) checksum ^ packetId;
-    }
-
     Packet withoutRetain() {
       return new Packet(packetId, qos, duplicate, false, tokenRequested);
     }
@@ -64,12 +59,6 @@ final class InboundRun {
   MessageId first;
   Kind kind;
   int count;
-
-  /** The record of the run's fingerprints. */
-  Frontier fingerprintToken = Frontier.EMPTY;
-
-  /** Why that record was refused. */
-  @Nullable RefusalReason refusal;
 
   /** For how many writes of the session and queries the run waits. */
   int blockCount;
@@ -149,7 +138,6 @@ final class InboundRun {
     InboundRun head = new InboundRun(first, kind, after, firstToken);
     InboundRun tail =
         new InboundRun(InboundReceipts.advance(first, headCount), kind, after, firstToken);
-    head.fingerprintToken = fingerprintToken;
     head.replacesClientValues = replacesClientValues;
     tail.replacesClientValues = replacesClientValues;
     MessageReader reader = MessageBlock.parse(getBlock()).createReader();

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +58,6 @@ final class SessionRecorder {
   private final ConfirmationQueue deliveryQueue = new ConfirmationQueue(true);
   private Frontier confirmedFrontier = Frontier.EMPTY;
   private volatile Frontier grantedFrontier = Frontier.EMPTY;
-  private volatile @Nullable Set<Integer> grantedFingerprints;
-  private long fingerprintCount;
 
   /** Once set, no action runs, and only the last write is made. */
   private boolean writeRefused;
@@ -108,38 +105,6 @@ final class SessionRecorder {
    */
   Frontier getGrantedFrontier() {
     return grantedFrontier;
-  }
-
-  /** Returns whether retained messages need fingerprints, since no session has their receipts. */
-  boolean recordsFingerprints() {
-    return !request.persistent() && !request.keyGenerated();
-  }
-
-  /** Returns whether {@link #getGrantedFrontier} is known to cover no copy of a message. */
-  boolean lacksFingerprint(int fingerprint) {
-    Set<Integer> fingerprints = grantedFingerprints;
-    return fingerprints != null && !fingerprints.contains(fingerprint);
-  }
-
-  /** See {@link SessionLease#writeFingerprints}. One of the callbacks runs. */
-  void writeFingerprints(
-      List<Integer> fingerprints,
-      boolean resent,
-      Consumer<Frontier> onStored,
-      Consumer<RefusalReason> onRefused) {
-    fingerprintCount += fingerprints.size();
-    long connectionCount = resent ? 0 : fingerprintCount;
-    callLease(
-        target -> {
-          RefusalReason reason =
-              target.writeFingerprints(
-                  fingerprints,
-                  connectionCount,
-                  token -> Tasks.post(executor, () -> onStored.accept(token)));
-          if (reason != null) {
-            Tasks.post(executor, () -> onRefused.accept(reason));
-          }
-        });
   }
 
   boolean isWriteRefused() {
@@ -378,8 +343,6 @@ final class SessionRecorder {
     @Override
     public void onGranted(SessionLease.@Nullable Restored session) {
       grantedFrontier = loop.getNode().captureFrontier(List.of());
-      grantedFingerprints =
-          recordsFingerprints() ? Objects.requireNonNull(lease).findFingerprints() : null;
       Tasks.post(executor, () -> listener.onGranted(session));
     }
 

@@ -319,60 +319,41 @@ class QosOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void resendsOfAKnownClientsCleanSessionAreToldFromNewMessages(int qos) throws IOException {
-    try (Socket first = connect("site1-1", true)) {
-      publishRetained(first, qos, 1, false, "");
+  @ValueSource(booleans = {false, true})
+  void retainedMessagesOfManyContentsAndHighPacketIdsAreStored(boolean clean) throws IOException {
+    try (Socket first = connect("site1-1", clean)) {
+      for (int packetId = 65_000; packetId < 65_400; packetId++) {
+        send(first, createRetained(1, packetId, false, "value " + packetId));
+      }
+      first.getInputStream().skipNBytes(4 * 400);
     }
-    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-2"));
-    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
-    cluster.killServers("site1-3");
-    cluster.startServers("site1-3");
+    try (Socket second = connect("site1-2", clean)) {
+      publishRetained(second, 1, 1, false, "last");
+    }
+
+    assertThat(listValues(harness.connectClient(harness.createClientOptions("site1-3"))))
+        .containsExactly("last");
+  }
+
+  @Test
+  void cleanSessionsValueAtACutOffServerReplacesNoLaterValue() throws IOException {
+    try (Socket first = connect("site1-1", true)) {
+      cluster.changeNetwork(network -> network.cut("site1-1", "site1-2,site1-3"));
+      send(first, createRetained(1, 1, false, "old"));
+      cluster.waitForView("site1-2,site1-3", TIMEOUT);
+      try (Socket moved = connect("site1-2", true)) {
+        publishRetained(moved, 1, 1, false, "new");
+      }
+    }
+    cluster.changeNetwork(NetworkFaults::healAll);
     cluster.waitForView("site1", TIMEOUT);
-    try (Socket second = connect("site1-3", true)) {
-      publishRetained(second, qos, 1, true, "");
-      assertThat(listValues(other)).as("values after the resend").containsExactly("other");
-      publishRetained(second, qos, 2, true, "");
-    }
+    // This CONNACK waits for the outcomes of the first connection's messages.
+    connect("site1-1", true).close();
 
-    assertThat(listValues(other)).as("values after the deletion").isEmpty();
+    assertThat(listValues(harness.connectClient(harness.createClientOptions("site1-1"))))
+        .contains("new");
   }
 
-  /** The first 44 of these fingerprints are evicted before the client can have their PUBACKs. */
-  @Test
-  void resendOfACleanSessionsBurstKeepsItsSuccessor() throws IOException {
-    try (Socket first = connect("site1-1", true)) {
-      for (int packetId = 1; packetId <= 300; packetId++) {
-        send(first, createRetained(1, packetId, false, ""));
-      }
-      first.getInputStream().skipNBytes(4 * 300);
-    }
-    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
-    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
-    try (Socket second = connect("site1-2", true)) {
-      publishRetained(second, 1, 1, true, "");
-    }
-
-    assertThat(listValues(other)).containsExactly("other");
-  }
-
-  @Test
-  void resendAfterAPersistentConnectionKeepsItsSuccessor() throws IOException {
-    for (int packetId : List.of(1, 2)) {
-      try (Socket socket = connect("site1-1", packetId == 1)) {
-        publishRetained(socket, 1, packetId, false, "");
-      }
-    }
-    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
-    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
-    try (Socket clean = connect("site1-2", true)) {
-      publishRetained(clean, 1, 2, true, "");
-    }
-
-    assertThat(listValues(other)).containsExactly("other");
-  }
-
-  /** Nothing tells this client from one whose earlier connection has left no fingerprints. */
   @Test
   @ExpectedFailure(bug = "orderfix-2", message = "values after the deletion")
   void resentDeletionOfACleanSessionDeletesAnotherClientsValue() throws IOException {
