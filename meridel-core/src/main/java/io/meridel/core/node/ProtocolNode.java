@@ -278,7 +278,9 @@ public final class ProtocolNode implements Node {
 
   @Override
   public boolean isServing() {
-    return parts.readiness.isReady() && parts.readiness.isListed();
+    return parts.readiness.isReady()
+        && parts.readiness.isListed()
+        && !parts.roster.isRetired(parts.context.getSelfId());
   }
 
   @Override

@@ -51,7 +51,13 @@ final class FailoverCheck {
     if (publishing.findSiteCheckRefusal(null) != null) {
       onEnd.accept(null);
     } else {
-      var _ = new FailoverCheck(context, publishing, previousServers, onWaiting, onEnd);
+      var _ =
+          new FailoverCheck(
+              context,
+              publishing,
+              publishing.getPreviousSites().omitDrainedServers(previousServers),
+              onWaiting,
+              onEnd);
     }
   }
 

@@ -15,6 +15,21 @@ import java.util.Map;
 
 /** Selects the sites that may have delivered the causes of an {@link UnknownPast}. */
 record PreviousSites(Context context, Roster roster, StreamTable streams, NamedProducers names) {
+  /** Omits the servers that had stopped serving, and were retired with their custody replaced. */
+  PreviousServers omitDrainedServers(PreviousServers servers) {
+    List<Long> drained =
+        servers.startingServers().stream()
+            .map(PreviousServers.StartingServer::id)
+            .filter(id -> roster.isRetired(id) && !roster.listUndrained().contains(id))
+            .toList();
+    return new PreviousServers(
+        servers.ids().stream().filter(id -> !drained.contains(id)).toList(),
+        servers.startingServers().stream()
+            .filter(server -> !drained.contains(server.id()))
+            .toList(),
+        servers.lastFrontier());
+  }
+
   /**
    * A server that was added on the other side of a split can have had its second copies in any
    * site. One that was still starting counts as a server of the site that it has named.

@@ -56,7 +56,10 @@ final class ResendChecker implements Publisher {
       LongFunction<Frontier> requiredReplacements,
       PublishSession target) {
     this.requiredReplacements = requiredReplacements;
-    this.unknownPast = unknownPast;
+    this.unknownPast =
+        new UnknownPast(
+            publishing.getPreviousSites().omitDrainedServers(unknownPast.servers()),
+            unknownPast.lastResendSequence());
     this.publishing = publishing;
     this.admission = admission;
     this.producer = producer;

@@ -50,8 +50,8 @@ final class SiteChecks {
     /** What the previous servers had delivered, and this server lacked at the start. */
     private final Frontier lastFrontier;
 
-    /** The round for this server's site. It starts once {@link #lastFrontier} is delivered. */
-    private QueryRounds.@Nullable Round ownSiteRound;
+    /** Asks all reachable sites, if this one's answers lacked {@link #lastFrontier}. */
+    private QueryRounds.@Nullable Round componentRound;
 
     private boolean writingBarrier;
     private @Nullable Frontier token;
@@ -59,7 +59,6 @@ final class SiteChecks {
     private Check(
         Set<String> sites, List<Long> previousServers, Frontier lastFrontier, Runnable wake) {
       this.lastFrontier = streams.selectAbove(StreamState::getDelivered, lastFrontier);
-      this.ownSiteRound = this.lastFrontier.isEmpty() ? round : null;
       this.remainingSites = new TreeSet<>(sites);
       this.previousServers = previousServers;
       this.wake = wake;
@@ -97,7 +96,9 @@ final class SiteChecks {
                     return server == null || remainingSites.contains(server.site());
                   })
               .toList(),
-          streams.selectAbove(StreamState::getDelivered, lastFrontier));
+          componentRound != null
+              ? lastFrontier
+              : streams.selectAbove(StreamState::getDelivered, lastFrontier));
     }
 
     private boolean isOwnSite(String site) {
@@ -109,9 +110,14 @@ final class SiteChecks {
       return streams.covers(StreamState::getDelivered, lastFrontier);
     }
 
-    private void startOwnSiteRound() {
-      if (ownSiteRound == null && hasDeliveredLastFrontier()) {
-        ownSiteRound = rounds.requestRound(this::isOwnSite);
+    private void startComponentRoundIfDue() {
+      String site = context.getSelf().site();
+      if (componentRound == null
+          && remainingSites.contains(site)
+          && hasDeliveredLastFrontier()
+          && findFrontier(site) == null
+          && round.findSiteFrontier(site, this::isFailedPreviousServer) != null) {
+        componentRound = rounds.requestRound(_ -> true);
       }
     }
 
@@ -133,13 +139,20 @@ final class SiteChecks {
     }
 
     /**
-     * An app that stays in this site does not wait for its absent servers, once this server has its
-     * last frontier. In another site no server can answer for a silent one, since the second copy
-     * of its deliveries can be anywhere.
+     * An app that stays in this site does not wait for its absent servers, if the site's answers
+     * have its last frontier. Otherwise all reachable sites answer, after that frontier. In another
+     * site no server can answer for a silent one, since the second copy of its deliveries can be
+     * anywhere.
      */
     private @Nullable Frontier collectFrontier(String site) {
-      if (isOwnSite(site) && ownSiteRound != null) {
-        return ownSiteRound.findSiteFrontier(site, this::isFailedPreviousServer);
+      if (isOwnSite(site)) {
+        Frontier answered = round.findSiteFrontier(site, this::isFailedPreviousServer);
+        if (answered != null && streams.implies(answered, lastFrontier)) {
+          return answered;
+        }
+        if (componentRound != null && componentRound.isComplete(_ -> true)) {
+          return componentRound.getFrontier(_ -> true);
+        }
       }
       List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
       return servers.stream().allMatch(round::hasWholeAnswer)
@@ -219,7 +232,7 @@ final class SiteChecks {
     Map<BarrierKey, List<Check>> checksByBarrier = new LinkedHashMap<>();
     for (Check check : List.copyOf(pendingChecks)) {
       check.addSitesOfKnownServers();
-      check.startOwnSiteRound();
+      check.startComponentRoundIfDue();
       check.remainingSites.removeIf(check::isDelivered);
       if (check.remainingSites.isEmpty() || check.hasDeliveredAllAnswers()) {
         check.token = Frontier.EMPTY;

@@ -455,6 +455,45 @@ class ResendScenarioTest {
   }
 
   @Test
+  void drainedRetiredServerDoesNotHoldItsClientWhileAnotherSiteIsCutOff() {
+    Settings settings = Settings.createUniform(3, 2);
+    settings.changesRoster = true;
+    Scenario sites = new Scenario(settings);
+    SimulatedServer retired = sites.getServer("site1-1");
+    SimulatedServer next = sites.getServer("site2-1");
+    SimulatedCommand.retireServers(sites.simulation, next, List.of(retired), false).await();
+    sites.isolate(sites.simulation.getSite(3));
+    sites.runFor(5 * SECOND);
+    SimulatedClient client = sites.simulation.addClient(retired);
+    client.refreshFrontier();
+
+    SentMessage message = client.publish();
+    client.moveTo(next);
+
+    sites.waitForDelivery(message, List.of(next), 2 * SECOND);
+    assertThat(message.isHeld()).isFalse();
+  }
+
+  /** The hold's second copy is in the other site, and is the last batch to reach the peer. */
+  @Test
+  void laggingSitePeerAsksTheOtherSitesAfterTheLastFrontier() {
+    SimulatedServer first = north.getFirst();
+    SimulatedServer peer = north.getLast();
+    Runnable resume = peer.pause();
+    scenario.runFor(5 * SECOND);
+    SimulatedClient holder = addClient("site1-1");
+    scenario.publishAndWait(holder);
+    SimulatedClient client = addClient("site1-1");
+    client.refreshFrontier();
+    SentMessage hold = scenario.publishAndWait(holder);
+    SentMessage release = client.publish();
+    first.kill();
+    client.moveTo(peer);
+
+    checkOrderWithLateHold(scenario, resume, hold, release, List.of(peer));
+  }
+
+  @Test
   void failoverFromAServerThatWasAddedInTheSplitWaits() {
     Settings settings = Settings.createUniform(2, 2);
     settings.changesRoster = true;
