@@ -8,10 +8,13 @@
 
 **Fix.** A session stores the names that have stopped counting, so its next connection treats their messages as unnamed from the start.
 
-A QoS 1 message that was stored under the name, or broke its numbering, had no receipt, so its resend counted as new and replaced its successors. It now gets one before its first copy, like an unnamed message.
+A QoS 1 message that was stored under the name, or broke its numbering, had no receipt, so its resend counted as new and replaced its successors. One under the name now gets a receipt once it is stored. The message that breaks the
+numbering first waits for a write, which has those receipts and its own.
 
-**Cost.** In a persistent session, each retained QoS 1 message under such a name waits for the previous one, a query and a write. A name that the client asks for has none of that. 16 bytes in the session for each name that has stopped counting, up to 256.
+A first version wrote a receipt before each such message. That lowered a publisher's rate to 6 msg/s, against 622 without the properties, on overloaded cores.
 
-**Limit.** If another client breaks the numbering between a hold and its resend, the resend keeps its retain marker. It leaves the values that follow its first copy, and stands beside them.
+**Cost.** One write when a name stops counting. 16 bytes in the session for each name that has stopped counting, up to 256.
+
+**Limit.** If another client breaks the numbering between a hold and its resend, the resend keeps its retain marker. It leaves the values that follow its first copy, and stands beside them. After a crash of its server it can then still count as new.
 
 **Test.** `RetainedResendTest.resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message` and `QosOrderTest.resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor` fail without the fixes.

@@ -350,6 +350,11 @@ final class InboundFlow implements PublishSession.Listener {
     if (run.kind == Kind.INFERRED) {
       inferredMessages.add(run.first, stored);
     }
+    if (run.needsFirstToken && run.isInferredAtQos1()) {
+      // Its id removes a resend until the name's marker, which waits for a write of this receipt.
+      retainedReceipts.recordRun(Frontier.EMPTY, run.acks.subList(0, 1));
+      recordedRun = run;
+    }
     if (run.equals(recordedRun)) {
       recordedRun = null;
       retainedReceipts.completeRun();
@@ -610,6 +615,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (!marked && !cause.marker) {
       cause.marker = true;
       cause.changeFirstId(createMarker(name));
+      blockUntilRecorded(cause);
     }
     MessageId id = receipts.generateFirstId();
     for (InboundRun run : waitingRuns) {
@@ -632,7 +638,7 @@ final class InboundFlow implements PublishSession.Listener {
   private void publishWaitingRuns() {
     while (!waitingRuns.isEmpty() && waitingRuns.getFirst().blockCount == 0) {
       InboundRun run = waitingRuns.getFirst();
-      if (run.needsFirstToken && (!run.isNamed() || run.isInferredAtQos1())) {
+      if (run.needsFirstToken && (!run.isNamed() || (run.marker && run.isInferredAtQos1()))) {
         if (publishedRuns.isEmpty()) {
           fixFirstToken(run);
         }

@@ -371,20 +371,34 @@ class QosOrderTest {
   @Test
   void resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor() throws IOException {
     MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
-    publishNumberedHold(false);
+    publishNumbered("track", 200, false);
     other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
-    publishNumberedHold(true);
+    publishNumbered("track", 200, true);
 
     assertThat(listValues(other)).as("values after the resend").contains("other");
   }
 
-  /** Uses one connection of a persistent MQTT 5 session, and a number that skips ahead. */
-  private void publishNumberedHold(boolean duplicate) throws IOException {
+  @Test
+  void resendOfAMessageThatPrecedesTheBrokenNumberingKeepsItsSuccessor() throws IOException {
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-1"));
+    publishNumbered("track", 1, false);
+    publishNumbered("yard", 200, false);
+    other.publish(OutgoingMessage.of("track", "other".getBytes(UTF_8)).withRetain()).join();
+    publishNumbered("track", 1, true);
+
+    assertThat(listValues(other)).as("values after the resend").contains("other");
+  }
+
+  /**
+   * Uses one connection of a persistent MQTT 5 session. {@code sequence} is also the packet
+   * identifier.
+   */
+  private void publishNumbered(String topic, int sequence, boolean duplicate) throws IOException {
     MqttProperties session = new MqttProperties();
     session.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
     MqttProperties headers = new MqttProperties();
     headers.add(new MqttProperties.UserProperty("producer", "desk"));
-    headers.add(new MqttProperties.UserProperty("sequence", "200"));
+    headers.add(new MqttProperties.UserProperty("sequence", Integer.toString(sequence)));
     EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
     Address address = Address.parse(cluster.describeServer("site1-1").mqtt());
     try (Socket socket = new Socket(address.host(), address.port())) {
@@ -406,7 +420,7 @@ class QosOrderTest {
           new MqttPublishMessage(
               new MqttFixedHeader(
                   MqttMessageType.PUBLISH, duplicate, MqttQoS.AT_LEAST_ONCE, true, 0),
-              new MqttPublishVariableHeader("track", 1, headers),
+              new MqttPublishVariableHeader(topic, sequence, headers),
               Unpooled.copiedBuffer("hold", UTF_8)));
       assertThat(input.read()).isEqualTo(PUBACK);
     }
