@@ -357,9 +357,13 @@ final class DurableReader implements Subscription {
     if (store.isEmpty()) {
       return;
     }
+    Map<Long, Long> lastSequences = new HashMap<>();
+    store.forEachDuplicate(
+        duplicate -> lastSequences.merge(duplicate.stream(), duplicate.sequence(), Math::max));
+    Frontier expanded = streams.expandUpTo(cursor, Frontier.copyOf(lastSequences));
     store.forEachDuplicate(
         duplicate -> {
-          if (streams.implies(cursor, Frontier.of(duplicate.stream(), duplicate.sequence()))) {
+          if (expanded.get(duplicate.stream()) >= duplicate.sequence()) {
             coveredMarks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
           }
         });

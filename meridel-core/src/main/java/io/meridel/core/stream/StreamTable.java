@@ -225,6 +225,15 @@ public final class StreamTable {
     return closed.join(collectImplied(closed, Map.of(), pruned, (_, _) -> {}));
   }
 
+  /**
+   * Restores enough implied entries of {@code closed} to compare it literally with any position up
+   * to an entry of {@code target}. It costs as much as one call of {@link #implies}.
+   */
+  public Frontier expandUpTo(Frontier closed, Frontier target) {
+    Frontier uncovered = target.subtract(closed);
+    return uncovered.isEmpty() ? closed : closed.join(findImplied(closed, uncovered, Map.of()));
+  }
+
   /** Returns whether this server knows all entries that {@code closed} implies. */
   public boolean canExpand(Frontier closed) {
     return covers(stream -> stream.getDeliveryAppended() > 0 ? Long.MAX_VALUE : 0, closed);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.WorkCounter;
 import io.meridel.wire.client.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,6 +179,56 @@ class SpillScenarioTest {
     app.readAndAcknowledge(Integer.MAX_VALUE);
 
     assertThat(app.received).isEqualTo(listIds(releases.subList(1, 2)));
+  }
+
+  @Test
+  void cursorImpliesManyDuplicatesInOneSearchOfTheStreams() {
+    int duplicateCount = 300;
+    startCluster(1, 2, 2);
+    DurableApp app = createApp("moved", "track/release");
+    simulation.runFor(2 * SECOND);
+    SimulatedServer remote = simulation.getServer("site2-1");
+    List<SimulatedServer> remoteSite = simulation.getServersExcept(simulation.getSite(1));
+    Runnable heal = simulation.getNetwork().cut(simulation.getSite(1), remoteSite);
+    releaser.setAcknowledgementFilter(_ -> false);
+    for (int count = 0; count < duplicateCount; count++) {
+      publishRelease(0);
+      simulation.runFor(MILLISECOND / 2);
+    }
+    simulation.runFor(200 * MILLISECOND);
+    releaser.setAcknowledgementFilter(_ -> true);
+    releaser.moveTo(remote);
+    simulation.runFor(2 * SECOND);
+    // Each restart opens a stream, so later cursors only imply the first stream of the duplicates.
+    for (int count = 0; count < 20; count++) {
+      remoteSite.forEach(SimulatedServer::kill);
+      remoteSite.forEach(SimulatedServer::start);
+      simulation.waitUntil(
+          "the server is ready", 10 * SECOND, () -> remote.getStatus().acceptingSends());
+      SentMessage message = simulation.addClient(remote).publish();
+      simulation.waitUntil("the message is stored", 10 * SECOND, message::isStored);
+    }
+    Frontier remoteCursor = remote.getNode().getDelivered();
+    heal.run();
+    simulation.runFor(5 * SECOND);
+    Frontier mergedCursor = server.getNode().getDelivered();
+    publishRelease(0);
+    publishPastBudget(server);
+
+    WorkCounter.enable();
+    long visitCountBefore = WorkCounter.getVisitCount();
+    app.resume(mergedCursor);
+    app.read(mergedCursor, Integer.MAX_VALUE);
+    long visitCount = WorkCounter.getVisitCount() - visitCountBefore;
+    assertThat(app.received).containsExactlyElementsOf(listIds(List.of(releases.getLast())));
+    app.received.clear();
+    app.read(remoteCursor, Integer.MAX_VALUE);
+
+    // The remote site has delivered the first resends, and held the others until the heal.
+    int coveredCount = releases.size() - app.received.size();
+    assertThat(coveredCount).isBetween(1, duplicateCount);
+    assertThat(app.received).isEqualTo(listIds(releases.subList(coveredCount, releases.size())));
+    assertThat(visitCount).isLessThan(50L * duplicateCount);
   }
 
   @ParameterizedTest
