@@ -13,4 +13,4 @@ in one task of the protocol thread. 15 of the 22 thread dumps that were in such 
 
 **Cost.** None.
 
-**Test.** `SpillScenarioTest.cursorImpliesManyDuplicatesInOneSearchOfTheStreams` counts 25,133 visits without the fix, and 7,685 with it.
+**Test.** `SpillScenarioTest.cursorImpliesManyDuplicatesInOneSearchOfTheStreams` counts 25,133 visits without the fix, and 7,685 with it. `readOfSpillFilesSearchesNoStreamsForEachMessage` is expected to fail.

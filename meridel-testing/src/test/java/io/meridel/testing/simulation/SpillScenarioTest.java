@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.client.ErrorCode;
@@ -22,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Filtered durable subscriptions whose messages outlive the history floor. */
 class SpillScenarioTest {
   private static final long BUDGET_BYTES = 4 << 20;
+  private static final int DUPLICATE_COUNT = 300;
+
+  private record SpilledDuplicates(DurableApp app, Frontier remoteCursor, Frontier mergedCursor) {}
 
   private final List<SentMessage> releases = new ArrayList<>();
   private Simulation simulation;
@@ -183,52 +187,29 @@ class SpillScenarioTest {
 
   @Test
   void cursorImpliesManyDuplicatesInOneSearchOfTheStreams() {
-    int duplicateCount = 300;
-    startCluster(1, 2, 2);
-    DurableApp app = createApp("moved", "track/release");
-    simulation.runFor(2 * SECOND);
-    SimulatedServer remote = simulation.getServer("site2-1");
-    List<SimulatedServer> remoteSite = simulation.getServersExcept(simulation.getSite(1));
-    Runnable heal = simulation.getNetwork().cut(simulation.getSite(1), remoteSite);
-    releaser.setAcknowledgementFilter(_ -> false);
-    for (int count = 0; count < duplicateCount; count++) {
-      publishRelease(0);
-      simulation.runFor(MILLISECOND / 2);
-    }
-    simulation.runFor(200 * MILLISECOND);
-    releaser.setAcknowledgementFilter(_ -> true);
-    releaser.moveTo(remote);
-    simulation.runFor(2 * SECOND);
-    // Each restart opens a stream, so later cursors only imply the first stream of the duplicates.
-    for (int count = 0; count < 20; count++) {
-      remoteSite.forEach(SimulatedServer::kill);
-      remoteSite.forEach(SimulatedServer::start);
-      simulation.waitUntil(
-          "the server is ready", 10 * SECOND, () -> remote.getStatus().acceptingSends());
-      SentMessage message = simulation.addClient(remote).publish();
-      simulation.waitUntil("the message is stored", 10 * SECOND, message::isStored);
-    }
-    Frontier remoteCursor = remote.getNode().getDelivered();
-    heal.run();
-    simulation.runFor(5 * SECOND);
-    Frontier mergedCursor = server.getNode().getDelivered();
-    publishRelease(0);
-    publishPastBudget(server);
+    SpilledDuplicates spilled = spillDuplicatesBeforeManyStreams();
+    DurableApp app = spilled.app();
 
-    WorkCounter.enable();
-    long visitCountBefore = WorkCounter.getVisitCount();
-    app.resume(mergedCursor);
-    app.read(mergedCursor, Integer.MAX_VALUE);
-    long visitCount = WorkCounter.getVisitCount() - visitCountBefore;
+    long visitCount = countVisitsOfRead(app, spilled.mergedCursor());
     assertThat(app.received).containsExactlyElementsOf(listIds(List.of(releases.getLast())));
     app.received.clear();
-    app.read(remoteCursor, Integer.MAX_VALUE);
+    app.read(spilled.remoteCursor(), Integer.MAX_VALUE);
 
     // The remote site has delivered the first resends, and held the others until the heal.
     int coveredCount = releases.size() - app.received.size();
-    assertThat(coveredCount).isBetween(1, duplicateCount);
+    assertThat(coveredCount).isBetween(1, DUPLICATE_COUNT);
     assertThat(app.received).isEqualTo(listIds(releases.subList(coveredCount, releases.size())));
-    assertThat(visitCount).isLessThan(50L * duplicateCount);
+    assertThat(visitCount).isLessThan(50L * DUPLICATE_COUNT);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "time-8", message = "visits of streams")
+  void readOfSpillFilesSearchesNoStreamsForEachMessage() {
+    SpilledDuplicates spilled = spillDuplicatesBeforeManyStreams();
+
+    assertThat(countVisitsOfRead(spilled.app(), spilled.remoteCursor()))
+        .as("visits of streams")
+        .isLessThan(100L * DUPLICATE_COUNT);
   }
 
   @ParameterizedTest
@@ -359,6 +340,48 @@ class SpillScenarioTest {
     releaser = simulation.addClient(server);
     hold = simulation.addClient(server).publish();
     simulation.runFor(SECOND);
+  }
+
+  private SpilledDuplicates spillDuplicatesBeforeManyStreams() {
+    startCluster(1, 2, 2);
+    DurableApp app = createApp("moved", "track/release");
+    simulation.runFor(2 * SECOND);
+    SimulatedServer remote = simulation.getServer("site2-1");
+    List<SimulatedServer> remoteSite = simulation.getServersExcept(simulation.getSite(1));
+    Runnable heal = simulation.getNetwork().cut(simulation.getSite(1), remoteSite);
+    releaser.setAcknowledgementFilter(_ -> false);
+    for (int count = 0; count < DUPLICATE_COUNT; count++) {
+      publishRelease(0);
+      simulation.runFor(MILLISECOND / 2);
+    }
+    simulation.runFor(200 * MILLISECOND);
+    releaser.setAcknowledgementFilter(_ -> true);
+    releaser.moveTo(remote);
+    simulation.runFor(2 * SECOND);
+    // Each restart opens a stream, so later cursors only imply the first stream of the duplicates.
+    for (int count = 0; count < 20; count++) {
+      remoteSite.forEach(SimulatedServer::kill);
+      remoteSite.forEach(SimulatedServer::start);
+      simulation.waitUntil(
+          "the server is ready", 10 * SECOND, () -> remote.getStatus().acceptingSends());
+      SentMessage message = simulation.addClient(remote).publish();
+      simulation.waitUntil("the message is stored", 10 * SECOND, message::isStored);
+    }
+    Frontier remoteCursor = remote.getNode().getDelivered();
+    heal.run();
+    simulation.runFor(5 * SECOND);
+    Frontier mergedCursor = server.getNode().getDelivered();
+    publishRelease(0);
+    publishPastBudget(server);
+    return new SpilledDuplicates(app, remoteCursor, mergedCursor);
+  }
+
+  private static long countVisitsOfRead(DurableApp app, Frontier cursor) {
+    WorkCounter.enable();
+    long visitCountBefore = WorkCounter.getVisitCount();
+    app.resume(cursor);
+    app.read(cursor, Integer.MAX_VALUE);
+    return WorkCounter.getVisitCount() - visitCountBefore;
   }
 
   private void deleteSpillFiles(SimulatedServer damaged, boolean restarts) {
