@@ -14,7 +14,7 @@ replaces a lower number that is delivered later and does not follow it. A tombst
 **Third fix.** The fix of [causal-4](causal-4-token-across-a-gap.md) goes by number too. A held message that removes a value in that way now leaves a tombstone in its place,
 so the state does not grow.
 
-**Still open.** If only one of the two messages under the number is a value of the subject, a server that has the other one removes nothing and leaves no tombstone.
+**Still open.** If only one of the two messages under the number is still a value of the subject, a server that has the other one removes nothing and leaves no tombstone.
 Covering that takes a tombstone for each gap in the past of each held message: 1,000 producers that crossed a split and 65,000 held subjects would need 20 GB at every server.
 That crash would be worse, and so would undoing the fix of causal-4, whose bug takes only a restart.
 A second message under the number that is still held when the tombstone expires stays as well. Servers that passed over a declared loss have delivered different messages.

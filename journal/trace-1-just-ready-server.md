@@ -8,6 +8,6 @@
 
 **Fix.** The client names every previous server. It adds the site of one that was not ready, so that a roster which lacks that server does not take it for all sites.
 
-**Cost.** An app that publishes while its server is catching up, and continues across a split before that server has answered, is held like any other.
+**Cost.** An app that publishes while its server is catching up, and continues across a split before that server has answered, is held like any other, unless that server has [refused it](failoverfix-4-wiped-server-holds-app.md).
 
 **Test.** `ResendScenarioTest.failoverFollowsAServerThatHasJustBecomeReady`.

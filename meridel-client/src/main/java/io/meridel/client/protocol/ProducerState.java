@@ -345,6 +345,9 @@ public final class ProducerState<T> {
     }
     if (SERVER_LOCAL_REASONS.contains(reason) && refusingServerCount < serverCount - 1) {
       refusingServerCount++;
+      if (reason == RefusalReason.CATCHING_UP) {
+        contact.abandonIfStarting();
+      }
       return Retry.AT_NEXT_SERVER;
     }
     if (reason == RefusalReason.SEQUENCE_CONFLICT) {

@@ -13,6 +13,7 @@ public final class ServerContact {
   private final String site;
   private volatile Frontier frontier = Frontier.EMPTY;
   private volatile boolean serving = true;
+  private volatile boolean abandoned;
 
   ServerContact(long serverId, String site) {
     this.serverId = serverId;
@@ -22,7 +23,10 @@ public final class ServerContact {
   /** Describes the servers of {@code contacts} to one that must follow their deliveries. */
   public static PreviousServers describeServers(Stream<ServerContact> contacts) {
     List<ServerContact> connected =
-        contacts.filter(contact -> contact.serverId != Ids.NONE).distinct().toList();
+        contacts
+            .filter(contact -> contact.serverId != Ids.NONE && !contact.abandoned)
+            .distinct()
+            .toList();
     return new PreviousServers(
         connected.stream().map(ServerContact::getServerId).distinct().toList(),
         connected.stream()
@@ -45,8 +49,14 @@ public final class ServerContact {
     return serverId;
   }
 
+  /** The client leaves on a refusal as catching up, so this server has acknowledged nothing. */
+  void abandonIfStarting() {
+    abandoned = !serving;
+  }
+
   void onRefresh(ServerFrame.SessionFrontier answer) {
     frontier = answer.frontier();
     serving = answer.complete();
+    abandoned &= !serving;
   }
 }

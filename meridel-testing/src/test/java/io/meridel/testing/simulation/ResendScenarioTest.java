@@ -494,6 +494,58 @@ class ResendScenarioTest {
   }
 
   @Test
+  void wipedServerThatRefusesDoesNotHoldItsClientWhileAnotherServerIsDown() {
+    Scenario sites = new Scenario(3, 2);
+    SimulatedServer wiped = sites.getServer("site1-1");
+    SimulatedServer next = sites.getServer("site2-1");
+    sites.getServer("site3-1").kill();
+    wiped.kill();
+    sites.runFor(3 * SECOND);
+    wiped.wipeDisk();
+    wiped.start();
+    SimulatedClient client = sites.simulation.addClient(List.of(wiped, next));
+    client.refreshFrontier();
+
+    client.publish();
+    Runnable stopTraffic = client.startTraffic(20_000, 1, 0);
+    sites.runFor(10 * MILLISECOND);
+    stopTraffic.run();
+
+    sites.waitForDelivery(client.getMessages().getLast(), List.of(next), 5 * SECOND);
+    assertThat(client.getMessages()).noneMatch(SentMessage::isHeld);
+  }
+
+  /** The second server has synced the hold, and lacks its predecessor. */
+  @Test
+  @ExpectedFailure(bug = "simulation-4", message = "the release before its hold")
+  void failoverFollowsAHoldThatItsOtherHolderHasNotDelivered() {
+    Scenario sites = new Scenario(new Settings(List.of(1, 1, 2)));
+    SimulatedServer first = sites.getServer("site1-1");
+    SimulatedServer holder = sites.getServer("site2-1");
+    SimulatedServer next = sites.getServer("site3-1");
+    sites.network.dropFrames(
+        (receiver, frame) ->
+            frame instanceof ReplicationFrame.Transfer transfer
+                && (transfer.batch().header().site().equals("site1")
+                    ? receiver.getSiteIndex() == next.getSiteIndex()
+                    : receiver == holder));
+    sites.publishAndWait(sites.simulation.addClient(next));
+    sites.runFor(SECOND);
+    SentMessage hold = sites.publishAndWait(sites.simulation.addClient(first));
+    assertThat(holder.getNode().hasDelivered(hold.getToken())).isFalse();
+    SimulatedClient client = sites.simulation.addClient(first);
+    SentMessage release = client.publish();
+    first.pause();
+    client.moveTo(next);
+    sites.runFor(2 * SECOND);
+
+    assertThat(sites.getSubscriber(next).getDeliveries())
+        .map(SimulatedSubscriber.Delivery::message)
+        .as("the release before its hold")
+        .doesNotContain(release);
+  }
+
+  @Test
   void failoverFromAServerThatWasAddedInTheSplitWaits() {
     Settings settings = Settings.createUniform(2, 2);
     settings.changesRoster = true;
