@@ -8,4 +8,4 @@
 
 **Fix.** The attempt is undone.
 
-**Test.** `QosOrderTest.cleanSessionsValueAtACutOffServerReplacesNoLaterValue`.
+**Test.** `QosOrderTest.cleanSessionsValueAtACutOffServerReplacesNoLaterValue`. With the attempt it fails earlier, by the crash of receiptfix-1.

@@ -15,6 +15,7 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.process.ProcessCluster;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,9 @@ class SlowReaderTest {
 
   /** A QoS 2 message needs a write of the session, which a full server cannot make. */
   @Test
-  @ExpectedFailure(bug = "K7", message = "(?s).*received messages.*")
+  @ExpectedFailure(
+      bug = "K7",
+      message = "(?s).*the log of site1-1.*closing the MQTT connection[^\\n]*cursor_trimmed.*")
   void qos2SessionThatOtherServersOutrunMissesNothing() throws Exception {
     outrunSession(2, 200);
   }
@@ -169,6 +172,10 @@ class SlowReaderTest {
         Thread.sleep(SLOW_DURATION);
       }
       readRemainder(publisher, publishUntilRefused(publisher, storedCount));
+    } catch (AssertionError e) {
+      // MQTT 3.1.1 gives the client no reason.
+      String log = Files.readString(cluster.getDirectory().getLogFile("site1-1"));
+      throw new AssertionError(e.getMessage() + "; the log of site1-1:\n" + log, e);
     }
   }
 
