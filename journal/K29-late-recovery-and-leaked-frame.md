@@ -41,3 +41,5 @@ A stream stays on its detour while the preferred link is full and the detour has
 
 `DelayBoundScenarioTest.clusterWithSlowDisksAndTinyCachesRecoversFromASplit` is expected to fail, with and without pacing. The same runs pass with a cache of 1 MiB.
 It is scripted, since any change of the protocol moves the failing seeds, and it does not show the changes of parents of seed 740176.
+
+At commit e99edb4e, these 11 of the seeds 1 to 100,000 recovered late, and were not traced: 10000, 19660, 33120, 33900, 36792, 44376, 55260, 64388, 77188, 86564 and 98080.
