@@ -39,6 +39,6 @@ A prototype refused the runs at each failure of the route. It passed the test, b
 a lower highest rate, which we have not measured. A change of sequencer delays them by a round trip.
 
 **Still open.** A held run goes to a side stream, and a server with no other of its site sequences for itself. One that reaches a second server and no witness stores the run after 5 s, so that a will and a Clean Start
-do not wait for ever. A witness that is paused with the run can answer a claim just before it stores the run; the client must then resend and release within that time.
+do not wait for ever. A witness that is paused with the run can answer a claim just before it stores the run; the client must then resend and release within that time. After a crash of the owner it need not answer at all: see [fencefix-1](fencefix-1-paused-sequencer-stores-late-hold.md).
 
 **Test.** `QosOrderTest.cutOffServerStoresNoHoldOfAPersistentSessionAfterItsRelease` fails without the fix. `persistentSessionsMessageOutlastsAPausedPeerAndIsStoredOnce` has the kept ids.
