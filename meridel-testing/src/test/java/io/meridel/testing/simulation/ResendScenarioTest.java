@@ -495,6 +495,17 @@ class ResendScenarioTest {
 
   @Test
   void wipedServerThatRefusesDoesNotHoldItsClientWhileAnotherServerIsDown() {
+    checkFailoverFromWipedServer(false);
+  }
+
+  /** A client moves in this way when the server declines its subscription. */
+  @Test
+  @ExpectedFailure(bug = "lastfix-2", message = "messages that are held")
+  void wipedServerDoesNotHoldAClientThatLeavesBeforeItsRefusal() {
+    checkFailoverFromWipedServer(true);
+  }
+
+  private static void checkFailoverFromWipedServer(boolean leavesBeforeRefusal) {
     Scenario sites = new Scenario(3, 2);
     SimulatedServer wiped = sites.getServer("site1-1");
     SimulatedServer next = sites.getServer("site2-1");
@@ -507,12 +518,17 @@ class ResendScenarioTest {
     client.refreshFrontier();
 
     client.publish();
+    if (leavesBeforeRefusal) {
+      client.moveTo(next);
+    }
     Runnable stopTraffic = client.startTraffic(20_000, 1, 0);
     sites.runFor(10 * MILLISECOND);
     stopTraffic.run();
 
+    sites.simulation.waitUntil(
+        "all messages have an outcome", 5 * SECOND, () -> !client.hasPendingMessages());
+    assertThat(client.getMessages()).as("messages that are held").noneMatch(SentMessage::isHeld);
     sites.waitForDelivery(client.getMessages().getLast(), List.of(next), 5 * SECOND);
-    assertThat(client.getMessages()).noneMatch(SentMessage::isHeld);
   }
 
   /** The second server has synced the hold, and lacks its predecessor. */
