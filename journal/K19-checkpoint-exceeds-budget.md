@@ -26,4 +26,4 @@ Appends wait for that cleaning. A full log takes about one subscription with sho
 ## Tests
 
 `CheckpointGrowthScenarioTest.burstOfSubscriptionsStaysWithinBudget`. At seeds 1 to 8, its two cases failed 13 of 16 runs before, and none after.
-`stateThatExceedsTheUnpinnedSpaceStaysWithinBudget` fails without the refusal. `stateFromAServerWithMoreSpaceStaysWithinBudget` is expected to fail: a log of 2 MiB reaches 2.4 MB.
+`stateThatExceedsTheUnpinnedSpaceStaysWithinBudget` fails without the refusal. `stateFromAServerWithMoreSpaceStaysWithinBudget` is expected to fail: a log of 2 MiB reaches 2.2 to 2.4 MB.

@@ -10,7 +10,6 @@
 needs nothing that the range has skipped. If another creation needs a skipped message, the copy goes back to it, and its client gets `CONFLICT`: it has had later messages, and must not get an earlier one in the same subscription.
 Keeping both creations apart was rejected without a trial: the one that no app reads would fill two logs.
 
-**Cost.** Each copy's record and each acknowledgement has a second frontier, and copies have new record tags. After such a merge, acknowledged messages repeat. That also happens if a server creates a subscription and fails before
-it answers, the client creates it at another server, and the first returns: the two cases look the same. A client of 0.2.0 cannot repeat its start. If it moves to the other creation's server, its acknowledgements count there.
+**Cost.** Each copy's record and each acknowledgement has a second frontier, and copies have new record tags. After such a merge, acknowledged messages repeat. The first version did that without a split too; see [creationfix-1](creationfix-1-abandoned-creation-rewinds.md) and [creationfix-2](creationfix-2-full-server-creates-again.md). A client of 0.2.0 cannot repeat its start. If it moves to the other creation's server, its acknowledgements count there.
 
 **Test.** `DurableMergeScenarioTest.acknowledgementAfterTheLaterStartSkipsNoEarlierMessage` failed without the fix. `DurableStartScenarioTest` has clients that stay attached, resume, or name a cursor.

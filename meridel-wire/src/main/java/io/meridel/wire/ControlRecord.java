@@ -147,7 +147,11 @@ public sealed interface ControlRecord {
     START,
     /** A start after trimmed history. */
     GAP,
-    ACKNOWLEDGEMENT
+    ACKNOWLEDGEMENT,
+    /** A {@link #START} that no client has been told of, so that none relies on it. */
+    UNCONFIRMED_START,
+    /** The same for a {@link #GAP}. */
+    UNCONFIRMED_GAP
   }
 
   /**
@@ -175,6 +179,10 @@ public sealed interface ControlRecord {
       implements ControlRecord {
     public boolean isAcknowledged() {
       return origin == CursorOrigin.ACKNOWLEDGEMENT;
+    }
+
+    public boolean isConfirmed() {
+      return origin != CursorOrigin.UNCONFIRMED_START && origin != CursorOrigin.UNCONFIRMED_GAP;
     }
 
     public boolean matchesEverything() {

@@ -199,6 +199,7 @@ final class CopyCoverage {
 
   private Stream<DurableCopy> streamSoleCopies(List<Long> leavingServers) {
     return pins.listCopies().stream()
+        .filter(DurableCopy::isConfirmed)
         .filter(
             copy ->
                 placement.listCompleteHolders(copy).stream()

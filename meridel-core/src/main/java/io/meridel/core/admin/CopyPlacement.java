@@ -13,9 +13,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Decides which servers keep a copy of a durable subscription. Each has two, in its site where
- * possible, since clients fail over there. Rendezvous hashing spreads them. A server outside the
- * roster has none, also if a restored log lacks its retirement.
+ * Decides which servers keep a copy of a durable subscription. Each has two once a client has been
+ * told of it, in its site where possible, since clients fail over there. Rendezvous hashing spreads
+ * them. A server outside the roster has none, also if a restored log lacks its retirement.
  */
 record CopyPlacement(long selfId, Roster roster, SharedCopies shared, DurableRanges ranges) {
   private static final int MIN_COPY_COUNT = 2;
@@ -32,6 +32,7 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared, DurableRan
     return kept.isEmpty()
         ? isSuccessor(copies.getFirst(), holders)
         : holders.size() < MIN_COPY_COUNT
+            && kept.getFirst().isConfirmed()
             && !kept.getFirst().limitExceeded()
             && isSuccessor(kept.getFirst(), holders);
   }
@@ -77,7 +78,7 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared, DurableRan
   Optional<String> findCopyOnlyAt(Collection<Long> servers) {
     return shared
         .streamCopies()
-        .filter(copy -> servers.contains(copy.server()) && isComplete(copy))
+        .filter(copy -> servers.contains(copy.server()) && copy.isConfirmed() && isComplete(copy))
         .filter(copy -> streamComplete(copy).map(DurableCopy::server).allMatch(servers::contains))
         .map(DurableCopy::name)
         .findFirst();

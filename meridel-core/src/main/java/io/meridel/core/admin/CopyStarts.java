@@ -57,10 +57,7 @@ final class CopyStarts {
    */
   Optional<DurableCopy> findEarlierCursor(DurableCopy local) {
     List<DurableCopy> copies =
-        Stream.concat(
-                Stream.of(local),
-                shared.listSameGeneration(local).stream().filter(copy -> !copy.limitExceeded()))
-            .toList();
+        Stream.concat(Stream.of(local), listConfirmed(local).stream()).toList();
     List<DurableRange> known =
         DurableRanges.groupByStart(
             Stream.concat(copies.stream().map(DurableCopy::getRange), streamAnswers(local)));
@@ -81,11 +78,25 @@ final class CopyStarts {
    * be compared, it has only the acknowledgements of those with its own start.
    */
   DurableCopy mergeCursors(DurableCopy template, List<DurableCopy> copies) {
-    List<DurableRange> known =
-        DurableRanges.groupByStart(
-            Stream.concat(Stream.of(template), copies.stream()).map(DurableCopy::getRange));
     scheduleCheck(template.name());
-    return template.withRange(ranges.merge(known).orElse(known.getFirst()), selectOrigin(copies));
+    List<DurableCopy> confirmed =
+        Stream.concat(Stream.of(template), copies.stream())
+            .filter(DurableCopy::isConfirmed)
+            .toList();
+    if (confirmed.isEmpty()) {
+      return template;
+    }
+    List<DurableRange> known =
+        DurableRanges.groupByStart(confirmed.stream().map(DurableCopy::getRange));
+    return template.withRange(
+        ranges.merge(known).orElse(known.getFirst()), selectOrigin(confirmed));
+  }
+
+  /** Returns the published copies of the subscription whose starts a client may rely on. */
+  List<DurableCopy> listConfirmed(DurableCopy local) {
+    return shared.listSameGeneration(local).stream()
+        .filter(copy -> copy.isConfirmed() && !copy.limitExceeded())
+        .toList();
   }
 
   private Stream<DurableRange> streamAnswers(DurableCopy local) {

@@ -2,6 +2,7 @@ package io.meridel.core.admin;
 
 import io.meridel.core.durable.Tombstones;
 import io.meridel.core.journal.Journal;
+import io.meridel.core.link.Links;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.runtime.Timing;
@@ -22,8 +23,18 @@ import java.util.stream.Collectors;
  * {@link Timing#MAX_MEMBER_LAG_MICROS} is leaving the view.
  */
 final class DeletionWaits {
+  /**
+   * After a pause the view and the clock would end a wait at once, before the server has seen that
+   * the client is gone. So an undelivered creation waits for this many ticks.
+   */
+  private static final long MIN_CREATION_TICK_COUNT = Context.SECOND / 2 / Links.TICK_INTERVAL;
+
   /** {@code isDelivered} gets the names whose deletions this server has not delivered. */
-  private record Wait(Predicate<Set<String>> isDelivered, long startedAtMicros, Runnable onDone) {}
+  private record Wait(
+      Predicate<Set<String>> isDelivered,
+      long startedAtMicros,
+      long minTickCount,
+      Runnable onDone) {}
 
   /** Asks for the records that this server delivered in one tick. */
   private final class Round {
@@ -51,6 +62,7 @@ final class DeletionWaits {
   private final DurableSubscriptions.Peers peers;
   private final List<Round> rounds = new ArrayList<>();
   private List<Wait> undeliveredWaits = new ArrayList<>();
+  private long tickCount;
 
   DeletionWaits(
       Context context,
@@ -67,15 +79,21 @@ final class DeletionWaits {
 
   /** The deletion of {@code name} is durable at this server. */
   void addWait(String name, Runnable onDone) {
-    undeliveredWaits.add(new Wait(names -> !names.contains(name), context.getNow(), onDone));
+    undeliveredWaits.add(new Wait(names -> !names.contains(name), context.getNow(), 0, onDone));
   }
 
   /** {@code isDelivered} returns whether this server has delivered the record of a creation. */
   void addCreationWait(BooleanSupplier isDelivered, Runnable onDone) {
-    undeliveredWaits.add(new Wait(_ -> isDelivered.getAsBoolean(), context.getNow(), onDone));
+    undeliveredWaits.add(
+        new Wait(
+            _ -> isDelivered.getAsBoolean(),
+            context.getNow(),
+            tickCount + MIN_CREATION_TICK_COUNT,
+            onDone));
   }
 
   void tick() {
+    tickCount++;
     if (!undeliveredWaits.isEmpty()) {
       startRound();
     }
@@ -96,7 +114,7 @@ final class DeletionWaits {
     for (Wait wait : waits) {
       if (wait.isDelivered.test(undeliveredNames)) {
         delivered.add(wait);
-      } else if (alone || hasTimedOut(wait.startedAtMicros)) {
+      } else if (tickCount >= wait.minTickCount && (alone || hasTimedOut(wait.startedAtMicros))) {
         wait.onDone.run();
       } else {
         undeliveredWaits.add(wait);

@@ -296,8 +296,10 @@ public final class DurableSubscriptions {
         request.filters().stream().mapToInt(String::length).sum(),
         MAX_FILTER_CHARACTERS);
     checkHistory(matching, request.readCursor());
-    DurableCopy copy =
-        known.isEmpty() ? createCopy(name, caller, request) : requireLocalCopy(matching);
+    // A client that names its position must not confirm the start of an abandoned creation.
+    boolean creates =
+        known.isEmpty() || (hasCursor && known.stream().noneMatch(DurableCopy::isConfirmed));
+    DurableCopy copy = creates ? createCopy(name, caller, request) : requireLocalCopy(matching);
     if (request.mayResume()
         && request.start() instanceof Subscription.Start.After after
         && !known.isEmpty()
@@ -331,7 +333,7 @@ public final class DurableSubscriptions {
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor && ranges.covers(copy.getRange(), next.skipped())) {
       confirm.run();
-    } else if (known.isEmpty() && request.start() instanceof Subscription.Start.Latest) {
+    } else if (known.isEmpty() && !copy.isConfirmed()) {
       deletionWaits.addCreationWait(
           () -> !shared.listSameGeneration(copy).isEmpty(),
           () -> exchange.fetchCursors(name, confirm));
@@ -412,7 +414,7 @@ public final class DurableSubscriptions {
     DurableRange range =
         new DurableRange(target == null ? copy.skipped() : target.skipped(), cursor);
     if (!ranges.covers(copy.getRange(), range.skipped())) {
-      throw streams.canExpand(copy.cursor())
+      throw copy.isConfirmed() && streams.canExpand(copy.cursor())
           ? createEarlierStartError(name)
           : new AdminException(
               ErrorCode.UNAVAILABLE,
@@ -701,7 +703,7 @@ public final class DurableSubscriptions {
     List<DurableRange> otherRanges =
         DurableRanges.groupByStart(
                 streamCopies(name)
-                    .filter(copy -> !copy.limitExceeded())
+                    .filter(copy -> copy.isConfirmed() && !copy.limitExceeded())
                     .filter(
                         copy -> copy.isSameGeneration(queried) || (merges && copy.equals(local)))
                     .map(DurableCopy::getRange))
@@ -785,7 +787,11 @@ public final class DurableSubscriptions {
       return;
     }
     Optional<DurableCopy> earlier = rewindCopy(copy);
-    if (earlier.isEmpty() && !copy.equals(pins.findCopy(name))) {
+    if (!copy.isConfirmed() && copy.equals(pins.findCopy(name))) {
+      boolean afterGap = copy.origin() == CursorOrigin.UNCONFIRMED_GAP;
+      storeChange(copy.withCursor(copy.cursor(), afterGap ? CursorOrigin.GAP : CursorOrigin.START));
+    }
+    if (!copy.equals(pins.findCopy(name))) {
       syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
       return;
     }
@@ -918,7 +924,7 @@ public final class DurableSubscriptions {
       pins.scanToHead();
       replicator.markProgressProvisional();
     }
-    if (local != null && !local.skipped().equals(copy.skipped())) {
+    if (local != null && !(local.isConfirmed() && local.skipped().equals(copy.skipped()))) {
       starts.scheduleCheck(copy.name());
     }
   }
@@ -1123,6 +1129,10 @@ public final class DurableSubscriptions {
    * start it does not cover is ended.
    */
   private Optional<DurableCopy> rewindCopy(DurableCopy local) {
+    if (!local.isConfirmed()) {
+      adoptConfirmedStart(local);
+      return Optional.empty();
+    }
     Optional<DurableCopy> earlier =
         local.limitExceeded() ? Optional.empty() : starts.findEarlierCursor(local);
     if (earlier.isEmpty()) {
@@ -1139,6 +1149,16 @@ public final class DurableSubscriptions {
     }
     storeNewCopy(context.generateId(), earlier.get());
     return Optional.empty();
+  }
+
+  /** A creation whose client has left before the answer yields to any other. */
+  private void adoptConfirmedStart(DurableCopy local) {
+    List<DurableCopy> confirmed = starts.listConfirmed(local);
+    if (!confirmed.isEmpty()) {
+      DurableCopy merged = starts.mergeCursors(local, confirmed);
+      boolean advances = streams.implies(merged.cursor(), local.cursor());
+      storeNewCopy(advances ? local.id() : context.generateId(), merged);
+    }
   }
 
   /** Returns this server's copy alone, or else those of other servers. */
@@ -1309,7 +1329,11 @@ public final class DurableSubscriptions {
     if (afterGap && !request.acceptsGap()) {
       throw new AdminException(ErrorCode.CURSOR_TRIMMED, Subscription.Start.GAP_MESSAGE);
     }
-    CursorOrigin origin = afterGap ? CursorOrigin.GAP : CursorOrigin.START;
+    CursorOrigin origin = CursorOrigin.START;
+    if (afterGap || request.start() instanceof Subscription.Start.Latest) {
+      checkDelivering(name);
+      origin = afterGap ? CursorOrigin.UNCONFIRMED_GAP : CursorOrigin.UNCONFIRMED_START;
+    }
     Frontier skipped = cursor;
     Resumption resumption = request.resumption();
     if (resumption != null && resumption.acknowledged()) {
@@ -1450,6 +1474,17 @@ public final class DurableSubscriptions {
       throw new AdminException(
           ErrorCode.UNAVAILABLE,
           "this server is catching up, and cannot tell yet whether "
+              + formatPinName(name)
+              + " exists");
+    }
+  }
+
+  /** A full server delivers no record of a creation elsewhere, and its own start would be stale. */
+  private void checkDelivering(String name) {
+    if (!space.hasFreeSpace()) {
+      throw new AdminException(
+          ErrorCode.UNAVAILABLE,
+          "this server's log is full, so it cannot tell whether "
               + formatPinName(name)
               + " exists");
     }

@@ -163,6 +163,7 @@ public final class CopyReplicator {
               && local.isSameSubscription(copy)
               && (copy.server() == context.getSelfId()
                   || copy.limitExceeded()
+                  || !copy.isConfirmed()
                   || ranges.covers(copy.getRange(), local.skipped()));
       boolean removable = copy.server() == context.getSelfId() || roster.isRetired(copy.server());
       if (removable && (deleted || replaced)) {

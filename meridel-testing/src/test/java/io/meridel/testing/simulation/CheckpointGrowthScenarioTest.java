@@ -47,7 +47,7 @@ class CheckpointGrowthScenarioTest {
   void stateFromAServerWithMoreSpaceStaysWithinBudget() {
     SimulatedServer large = scenario.getServer("site1-2");
     large.raiseBudget(16 << 20);
-    runBurst(65, 400, large);
+    runBurst(65, 800, large);
   }
 
   private void runBurst(int pinnedPercent, int subscriptionCount, SimulatedServer creator) {

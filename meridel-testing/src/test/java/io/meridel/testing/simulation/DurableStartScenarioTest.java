@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Subscription;
+import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
@@ -14,6 +15,7 @@ import io.meridel.wire.client.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledgement covers no message that the start of its client has skipped. */
@@ -65,6 +67,68 @@ class DurableStartScenarioTest {
     early.attach(AT_LATEST);
 
     assertThat(getSubscriptions(second).listCopies()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void creationThatNoClientWasToldOfUndoesNoAcknowledgement(boolean crashes, boolean returnsEarly) {
+    publishMatch(first);
+    Runnable heal = splitSites();
+    DurableSubscriptions.Attachment abandoned =
+        new DurableSubscriptions.Attachment() {
+          @Override
+          public void onAttached(Frontier cursor, boolean afterGap) {
+            throw new AssertionError("the abandoned creation was confirmed");
+          }
+
+          @Override
+          public void onEnded(AdminException cause) {}
+        };
+    getSubscriptions(first).attach(NAME, SimulatedDurable.CALLER, AT_LATEST, abandoned);
+    getSubscriptions(first).detach(NAME, abandoned);
+    publishMatch(second);
+    if (crashes) {
+      first.kill();
+      first.start();
+    }
+    Frontier start = late.attach(AT_LATEST);
+    publishMatch(second);
+    Frontier cursor = late.read(start, Integer.MAX_VALUE);
+    late.acknowledge(cursor);
+    if (returnsEarly) {
+      late.moveTo(first).resume(cursor);
+    }
+    healSplit(heal);
+
+    assertThat(late.error).isNull();
+    late.moveTo(first).readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(late.error).isNull();
+    assertThat(late.received).hasSize(1);
+  }
+
+  @Test
+  void loneServerConfirmsNoStartBeforeItCanSeeThatTheClientIsGone() {
+    scenario.isolate(List.of(first));
+    scenario.runFor(3 * SECOND);
+    long startMicros = simulation.getNowMicros();
+
+    assertThat(early.attach(AT_LATEST)).isNotNull();
+
+    assertThat(simulation.getNowMicros() - startMicros).isGreaterThan(SECOND / 4);
+  }
+
+  @Test
+  void fullServerDoesNotCreateANameAgain() {
+    new DurableApp(simulation, first, "abandoned", "#");
+    turnOverLogs(List.of(second));
+    scenario.runFor(5 * SECOND);
+    late.acknowledge(late.attach(AT_LATEST));
+    scenario.runFor(2 * SECOND);
+
+    assertThat(early.attach(AT_LATEST)).isNull();
+
+    assertThat(early.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(early.error).hasMessageContaining("log is full");
   }
 
   @Test
