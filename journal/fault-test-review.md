@@ -533,6 +533,8 @@ The second model read every later change to an existing test, oracle or checker.
 | `SlowReaderTest.persistentSessionThatOtherServersOutrunMissesNothing` | Stricter for loss, and weaker for sends | It passes at QoS 0 and 1, through a pause beyond the stall timeout. Sends may now be refused until the reader speeds up, which is K7's open cost. QoS 2 is an expected failure. |
 | `CopyOracle`, `SimulatedClient` | Stricter | Any added server exempted a run's later messages from the check across sites. Now only a cause is exempt whose second copies are all outside the answering roster, which is [causal-2](causal-2-peer-answers-for-failed-server.md). |
 | `DurableRunbookScenarioTest`, `NamedProducerScenarioTest`, `QosOrderTest`, `DurableMergeScenarioTest` | Stricter | Expected failures now pass with the same or more assertions. K12's remainder has a new one. |
+| The expected failure of K19 | As strict | It has 800 subscriptions in place of 400, and requires the same excess at the same servers. |
+| `QosOrderTest`, three cases of clean sessions | Removed with their fix | They tested an attempt that was [undone](orderfix-2-reused-packet-id-deletion-leaves-hold.md). The bug keeps its expected failure, and two new cases show the attempt's faults. |
 | `ClientSessionScenarioTest` | As strict | The same two connections are refused, with a reason that names a server. |
 | `NativeProtocolTest.pongWaitsForTheNodeThread` | As strict | Its set-up had a race. The assertions are unchanged. |
-| `AbsentSessionTest`, `UserChangesTest`, `ComponentBarrierScenarioTest`, `RetainedScenarioTest`, `RetentionScenarioTest`, `DurableFailureScenarioTest`, `MqttPublishTest`, `DurableApp`, `SimulatedDurable` | As strict | They follow interfaces, or share a set-up with new cases. |
+| `AbsentSessionTest`, `UserChangesTest`, `ComponentBarrierScenarioTest`, `RetainedScenarioTest`, `RetentionScenarioTest`, `DurableFailureScenarioTest`, `MqttPublishTest`, `ResendScenarioTest`, `SpillScenarioTest`, `DurableApp`, `SimulatedDurable` | As strict | They follow interfaces, or share a set-up with new cases. |
