@@ -14,3 +14,5 @@ Nor is that of MQTT witnesses or of second copies of durable subscriptions, whic
 | 0a3739a3 | 313,032; 322,075; 292,359 | 15.11; 14.75; 15.97 |
 
 The median rate is 2% lower and the CPU time 5% higher. The ranges overlap.
+
+A later comparison with commit f473d661 had more noise than any difference: 168,246, 378,193 and 218,773 msg/s for 0.2.0, against 289,425, 216,852 and 207,786.

@@ -59,7 +59,7 @@ record PacketProperties(MqttProperties properties) {
   /** Returns whether the packet uses Meridel's properties in a way that an app's own cannot. */
   boolean requestsContract(boolean connect) {
     return listValues(AFTER).stream().anyMatch(PacketProperties::isToken)
-        || (!connect && !listFirstTokens().isEmpty())
+        || (!connect && !listFirstTokens(false).isEmpty())
         || (connect && !(listValues(PRODUCER).isEmpty() && listValues(FROM).isEmpty()));
   }
 
@@ -91,21 +91,22 @@ record PacketProperties(MqttProperties properties) {
     return token;
   }
 
-  /** Returns the join of the {@code first-token} properties, or null if there is none. */
-  @Nullable Frontier parseFirstToken(long clusterId) {
-    return listFirstTokens().stream()
+  /** Like {@link #parseAfter} for {@code first-token}, but null if there is none. */
+  @Nullable Frontier parseFirstToken(long clusterId, boolean strict) {
+    return listFirstTokens(strict).stream()
         .map(value -> parseToken(FIRST_TOKEN, value, clusterId))
         .reduce(Frontier::join)
         .orElse(null);
   }
 
-  /** Any other value of that key is the app's own. */
   static boolean isFirstToken(String value) {
     return !value.isEmpty() && isToken(value);
   }
 
-  private List<String> listFirstTokens() {
-    return listValues(FIRST_TOKEN).stream().filter(PacketProperties::isFirstToken).toList();
+  private List<String> listFirstTokens(boolean strict) {
+    return listValues(FIRST_TOKEN).stream()
+        .filter(value -> isFirstToken(value) || (strict && !value.isEmpty()))
+        .toList();
   }
 
   Subscription.@Nullable Start parseFrom(long clusterId) {

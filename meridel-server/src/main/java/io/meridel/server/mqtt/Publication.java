@@ -79,7 +79,7 @@ record Publication(
     config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
     ProducerId producer = named || inferred ? properties.parseProducer() : null;
     Frontier after = properties.parseAfter(config.clusterId(), contractRequested);
-    Frontier firstToken = properties.parseFirstToken(config.clusterId());
+    Frontier firstToken = properties.parseFirstToken(config.clusterId(), contractRequested);
     return new Publication(
         subject,
         headers,

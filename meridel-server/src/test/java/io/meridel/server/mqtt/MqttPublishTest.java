@@ -232,7 +232,8 @@ class MqttPublishTest {
 
   @Test
   void firstTokenIsADependencyAndMakesThePastKnown() throws IOException {
-    RawMqttClient client = connect("a");
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a"));
     String token = formatToken(REMOTE);
     client.send(
         createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1", "first-token", token),
@@ -304,6 +305,10 @@ class MqttPublishTest {
     named.connect(createConnect("named", "producer", "desk"));
     named.send(createPublish("a", 1, 1, false));
     named.expectDisconnect(rejected, "together");
+    expectRejection(
+        createPublish("a", 1, 1, false, "first-token", formatToken(REMOTE) + "\n"),
+        rejected,
+        "first-token");
     expectRejection(
         createPublish("a", 1, 1, false, "producer", "desk", "sequence", "-1"),
         rejected,
