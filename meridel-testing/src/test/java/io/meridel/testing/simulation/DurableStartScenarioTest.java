@@ -107,6 +107,42 @@ class DurableStartScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "lastfix-1", message = "messages after the acknowledgement")
+  void serverThatHasJustResumedRepeatsNoAcknowledgedMessage() {
+    Runnable resume = first.pause();
+    scenario.runFor(3 * SECOND);
+    Frontier start = late.attach(AT_LATEST);
+    publishMatch(second);
+    late.acknowledge(late.read(start, Integer.MAX_VALUE));
+    // Its links return only after the attachment, which takes under a second.
+    Runnable heal = scenario.isolate(List.of(first));
+    resume.run();
+    Frontier repeatedStart = early.attach(AT_LATEST);
+    healSplit(heal);
+
+    early.read(repeatedStart, Integer.MAX_VALUE);
+    assertThat(early.received).as("messages after the acknowledgement").isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lastfix-3", message = "the error of the successor's app")
+  void serverThatHasJustResumedAttachesToNoDeletedSubscription() {
+    early.acknowledge(early.attach(AT_LATEST));
+    scenario.runFor(2 * SECOND);
+    Runnable resume = first.pause();
+    scenario.runFor(3 * SECOND);
+    getSubscriptions(second).delete(NAME, SimulatedDurable.CALLER, () -> {});
+    scenario.runFor(3 * SECOND);
+    late.acknowledge(late.attach(AT_LATEST));
+    resume.run();
+    DurableApp restarted = createApp(first);
+    restarted.attach(AT_LATEST);
+    scenario.runFor(10 * SECOND);
+
+    assertThat(restarted.error).as("the error of the successor's app").isNull();
+  }
+
+  @Test
   void loneServerConfirmsNoStartBeforeItCanSeeThatTheClientIsGone() {
     scenario.isolate(List.of(first));
     scenario.runFor(3 * SECOND);
