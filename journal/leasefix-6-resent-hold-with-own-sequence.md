@@ -15,6 +15,6 @@ A first version wrote a receipt before each such message. That lowered a publish
 
 **Cost.** One write when a name stops counting. 16 bytes in the session for each name that has stopped counting, up to 256.
 
-**Limit.** If another client breaks the numbering between a hold and its resend, the resend keeps its retain marker. It leaves the values that follow its first copy, and stands beside them. After a crash of its server it can then still count as new.
+**Rest.** [fencefix-2](fencefix-2-shared-inferred-name.md) has the cases in which another client breaks the numbering, or the QoS 2 message has a number too.
 
 **Test.** `RetainedResendTest.resendWithTheAppsOwnNumberKeepsTheValueOfAnUnreleasedQos2Message` and `QosOrderTest.resendOfTheMessageThatBrokeTheNumberingKeepsItsSuccessor` fail without the fixes.

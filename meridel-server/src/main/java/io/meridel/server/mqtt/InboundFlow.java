@@ -13,6 +13,7 @@ import io.meridel.server.session.SessionServices;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
 import io.meridel.wire.UnknownPast;
@@ -60,6 +61,9 @@ final class InboundFlow implements PublishSession.Listener {
     /** A message and everything behind it was refused and has no acknowledgement. */
     void onRefusal(MqttException cause);
   }
+
+  /** What this server has delivered of an inferred name, its marker and one resend's content. */
+  private record NameState(long lastSequence, boolean marked, boolean copyDelivered) {}
 
   private final SessionServices services;
   private final EventLoop executor;
@@ -167,10 +171,13 @@ final class InboundFlow implements PublishSession.Listener {
     Frontier firstToken =
         packet == null ? null : findFirstToken(packet, previous != null, checksum);
     Integer successorId =
-        packet != null && firstToken != null && !qos2 && kind == Kind.UNNAMED
+        packet != null && firstToken != null && !qos2
             ? retainedReceipts.findQos2Successor(packet.packetId())
             : null;
-    if (packet != null && successorId != null && demotedResends.tryAdd(message, successorId)) {
+    if (packet != null
+        && successorId != null
+        && kind == Kind.UNNAMED
+        && demotedResends.tryAdd(message, successorId)) {
       add(message.withoutRetain(), packet.withoutRetain());
       var _ =
           executor.schedule(
@@ -195,6 +202,8 @@ final class InboundFlow implements PublishSession.Listener {
       openRun = new InboundRun(id, kind, after, firstToken);
       openRun.replacesClientValues = replacesClientValues;
       openRun.inferredResend = inferredResend;
+      openRun.hasQos2Successor =
+          successorId != null || (message.retained() && receipts.awaitsInferredResend());
     }
     openRun.add(message);
     if (packet != null) {
@@ -220,9 +229,7 @@ final class InboundFlow implements PublishSession.Listener {
           && !run.needsFirstToken
           && !run.acks.isEmpty()
           && recorder.isPersistent()) {
-        // After a pause, the socket can hold a message that the client has resent elsewhere.
-        run.blockCount++;
-        recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
+        blockUntilConfirmed(run);
       }
       if (!run.isNamed() && !recorder.isCurrent()) {
         run.blockCount++;
@@ -350,7 +357,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (run.kind == Kind.INFERRED) {
       inferredMessages.add(run.first, stored);
     }
-    if (run.needsFirstToken && run.isInferredAtQos1()) {
+    if (run.needsFirstToken && run.kind == Kind.INFERRED) {
       // Its id removes a resend until the name's marker, which waits for a write of this receipt.
       retainedReceipts.recordRun(Frontier.EMPTY, run.acks.subList(0, 1));
       recordedRun = run;
@@ -539,6 +546,12 @@ final class InboundFlow implements PublishSession.Listener {
     }
   }
 
+  /** After a pause, the socket can hold a message that the client has resent elsewhere. */
+  private void blockUntilConfirmed(InboundRun run) {
+    run.blockCount++;
+    recorder.runWhenConfirmed(Frontier.EMPTY, () -> unblock(run));
+  }
+
   private void unblock(InboundRun run) {
     run.blockCount--;
     publishWaitingRuns();
@@ -554,26 +567,53 @@ final class InboundFlow implements PublishSession.Listener {
     MessageId id = run.first;
     ProducerId marker = createMarker(id.producer()).producer();
     boolean follows = inferredMessages.hasNumber(InboundReceipts.advance(id, -1));
+    ProducerRun copy =
+        recorder.isPersistent() && run.isQos1Resend()
+            ? new ProducerRun(run.computeDigestId(), id.sequence(), 1)
+            : null;
     var _ =
         services
             .getLoop()
             .call(
                 node ->
-                    Stream.of(id.producer(), marker)
-                        .map(name -> Objects.requireNonNullElse(node.findLastSequence(name), 0L))
-                        .toList())
+                    new NameState(
+                        Objects.requireNonNullElse(node.findLastSequence(id.producer()), 0L),
+                        Objects.requireNonNullElse(node.findLastSequence(marker), 0L) > 0,
+                        copy != null && node.hasDeliveredRuns(List.of(copy))))
             .thenAcceptAsync(
-                lastSequences -> {
+                state -> {
                   run.blockCount--;
                   // A resend takes the way of its first transmission, which preceded the marker.
-                  boolean marked = lastSequences.getLast() > 0 && !run.inferredResend;
-                  if (marked || (!follows && id.sequence() > lastSequences.getFirst() + 1)) {
-                    disableInference(run, marked);
+                  boolean marked = state.marked() && !run.inferredResend;
+                  if (marked || (!follows && id.sequence() > state.lastSequence() + 1)) {
+                    if (!state.copyDelivered()) {
+                      disableInference(run, marked);
+                    } else if (!run.hasQos2Successor) {
+                      convertToUnnamedResend(run);
+                    }
                   }
                   publishWaitingRuns();
                   listener.onPublishProgress();
                 },
                 executor);
+  }
+
+  /**
+   * Stores {@code run} again without replacing a successor of its delivered copy, whose receipt a
+   * crash may have lost. The name stays out of {@link #unnumberedNames}, so that the resends behind
+   * {@code run} are verified too.
+   */
+  private void convertToUnnamedResend(InboundRun run) {
+    run.kind = Kind.UNNAMED;
+    run.changeFirstId(receipts.generateFirstId());
+    if (run.needsFirstToken) {
+      run.needsFirstToken = false;
+      run.firstToken = Frontier.EMPTY;
+      run.replacesClientValues = true;
+      retainedReceipts.recordRun(Frontier.EMPTY, run.acks.subList(0, 1));
+      retainedReceipts.completeRun();
+    }
+    blockUntilConfirmed(run);
   }
 
   /**

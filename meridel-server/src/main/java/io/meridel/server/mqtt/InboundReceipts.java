@@ -103,6 +103,11 @@ final class InboundReceipts {
     return stored != null && stored == checksum;
   }
 
+  /** Returns whether {@link #mayHaveInferredCopy} holds for any packet that is still to come. */
+  boolean awaitsInferredResend() {
+    return !inferredChecksums.isEmpty();
+  }
+
   void put(int packetId, Receipt receipt) {
     inferredChecksums.remove(packetId);
     unreleased.put(packetId, receipt);

@@ -71,6 +71,12 @@ final class InboundRun {
    */
   boolean inferredResend;
 
+  /**
+   * Whether a first copy of the run's retained QoS 1 message may precede an unreleased QoS 2
+   * message. That is not stored again, so a second copy could undo it.
+   */
+  boolean hasQos2Successor;
+
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
 
@@ -89,6 +95,12 @@ final class InboundRun {
   boolean isInferredAtQos1() {
     PendingAck own = kind == Kind.INFERRED ? findOwnAck() : null;
     return own != null && own.packet().qos() == 1;
+  }
+
+  /** Returns whether a named run's one message has QoS 1 and the DUP flag. */
+  boolean isQos1Resend() {
+    PendingAck own = findOwnAck();
+    return own != null && own.packet().qos() == 1 && own.packet().duplicate();
   }
 
   /** Returns the acknowledgement of a named run's one message, or null at QoS 0. */

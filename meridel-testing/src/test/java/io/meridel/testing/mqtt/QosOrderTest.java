@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.MeridelClient;
+import io.meridel.client.Message;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
@@ -389,41 +390,150 @@ class QosOrderTest {
     assertThat(listValues(other)).as("values after the resend").contains("other");
   }
 
-  /**
-   * Uses one connection of a persistent MQTT 5 session. {@code sequence} is also the packet
-   * identifier.
-   */
+  /** Only the last two messages have no first copy. Each resend has a connection of its own. */
+  @Test
+  void resendsAfterACrashAndAnotherClientsBrokenNumberingKeepOnlyTheirSuccessors()
+      throws IOException {
+    MeridelClient other = harness.connectClient(harness.createClientOptions("site1-2"));
+    List<String> topics = List.of("track", "yard", "depot", "siding");
+    try (Socket crashed = connectMqtt5("site1-1", "desk")) {
+      publishNumbered(crashed, "track", 1, false);
+      publishNumbered(crashed, "yard", 2, false);
+      cluster.killServers("site1-1");
+    }
+    cluster.waitForView("site1-2,site1-3", TIMEOUT);
+    try (Socket second = connectMqtt5("site1-2", "second")) {
+      publishNumbered(second, "log", 3, false);
+      publishNumbered(second, "log", 200, false);
+    }
+    for (String topic : topics) {
+      other.publish(OutgoingMessage.of(topic, "other".getBytes(UTF_8)).withRetain()).join();
+    }
+    // The second pass finds the name in the session's list of those that have stopped counting.
+    for (int pass = 1; pass <= 2; pass++) {
+      for (int index = 0; index < topics.size(); index++) {
+        try (Socket resumed = connectMqtt5("site1-2", "desk")) {
+          publishNumbered(resumed, topics.get(index), index + 1, true);
+        }
+      }
+
+      assertThat(other.getRetainedState("#").messages())
+          .filteredOn(message -> new String(message.getPayload(), UTF_8).equals("other"))
+          .extracting(Message::getSubject)
+          .as("subjects that keep the other client's value after pass %d", pass)
+          .containsExactlyInAnyOrder("track", "yard");
+    }
+  }
+
+  @Test
+  void resendAfterAnotherClientsBrokenNumberingKeepsItsQos2Successor() throws IOException {
+    try (Socket first = connectMqtt5("site1-1", "desk")) {
+      publishNumbered(first, "track", 1, false);
+      sendMqtt5(first, createRetained(2, 2, false, "release"));
+      expectReply(first, PUBREC);
+    }
+    try (Socket second = connectMqtt5("site1-1", "second")) {
+      publishNumbered(second, "log", 200, false);
+    }
+    publishNumbered("track", 1, true);
+
+    assertThat(listValues(harness.connectClient(harness.createClientOptions("site1-1"))))
+        .as("values after the resend")
+        .containsExactly("release");
+  }
+
+  /** Both packets arrive in one read, so the write for the deletion precedes the hold's outcome. */
+  @ParameterizedTest
+  @CsvSource({"desk, false", "second, false", "second, true"})
+  void resentHoldDoesNotUndoANumberedQos2Deletion(String skippingClientId, boolean crash)
+      throws IOException {
+    try (Socket first = connectMqtt5("site1-1", "desk")) {
+      sendMqtt5(
+          first,
+          createNumbered(1, "track", 1, false, "hold"),
+          createNumbered(2, "track", 2, false, ""));
+      expectReply(first, PUBACK);
+      expectReply(first, PUBREC);
+      if (crash) {
+        cluster.killServers("site1-1");
+        cluster.waitForView("site1-2,site1-3", TIMEOUT);
+      }
+    }
+    try (Socket skipping = connectMqtt5("site1-2", skippingClientId)) {
+      publishNumbered(skipping, "log", 200, false);
+    }
+    try (Socket resumed = connectMqtt5("site1-2", "desk")) {
+      sendMqtt5(
+          resumed,
+          createNumbered(1, "track", 1, true, "hold"),
+          createNumbered(2, "track", 2, true, ""));
+      expectReply(resumed, PUBACK);
+      expectReply(resumed, PUBREC);
+    }
+
+    assertThat(listValues(harness.connectClient(harness.createClientOptions("site1-2"))))
+        .as("values after the resends")
+        .isEmpty();
+  }
+
+  /** Uses one connection of a persistent MQTT 5 session. */
   private void publishNumbered(String topic, int sequence, boolean duplicate) throws IOException {
-    MqttProperties session = new MqttProperties();
-    session.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    try (Socket socket = connectMqtt5("site1-1", "desk")) {
+      publishNumbered(socket, topic, sequence, duplicate);
+    }
+  }
+
+  private static void publishNumbered(Socket socket, String topic, int sequence, boolean duplicate)
+      throws IOException {
+    sendMqtt5(socket, createNumbered(1, topic, sequence, duplicate, "hold"));
+    expectReply(socket, PUBACK);
+  }
+
+  /** {@code sequence} is also the packet identifier. */
+  private static MqttMessage createNumbered(
+      int qos, String topic, int sequence, boolean duplicate, String payload) {
     MqttProperties headers = new MqttProperties();
     headers.add(new MqttProperties.UserProperty("producer", "desk"));
     headers.add(new MqttProperties.UserProperty("sequence", Integer.toString(sequence)));
+    return new MqttPublishMessage(
+        new MqttFixedHeader(MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), true, 0),
+        new MqttPublishVariableHeader(topic, sequence, headers),
+        Unpooled.copiedBuffer(payload, UTF_8));
+  }
+
+  private static void expectReply(Socket socket, int header) throws IOException {
+    InputStream input = socket.getInputStream();
+    assertThat(input.read()).isEqualTo(header);
+    input.skipNBytes(input.read());
+  }
+
+  /** Opens a persistent session. */
+  private Socket connectMqtt5(String server, String clientId) throws IOException {
+    MqttProperties session = new MqttProperties();
+    session.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
+    Address address = Address.parse(cluster.describeServer(server).mqtt());
+    Socket socket = new Socket(address.host(), address.port());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    send(
+        socket,
+        MqttMessageBuilders.connect()
+            .protocolVersion(MqttVersion.MQTT_5)
+            .clientId(clientId)
+            .properties(session)
+            .build());
+    InputStream input = socket.getInputStream();
+    assertThat(input.read()).isEqualTo(CONNACK);
+    assertThat(input.readNBytes(input.read())[1]).as("the reason code of CONNACK").isZero();
+    return socket;
+  }
+
+  private static void sendMqtt5(Socket socket, MqttMessage... packets) throws IOException {
+    // An encoder keeps the protocol version of its CONNECT.
     EmbeddedChannel encoder = new EmbeddedChannel(MqttEncoder.INSTANCE);
-    Address address = Address.parse(cluster.describeServer("site1-1").mqtt());
-    try (Socket socket = new Socket(address.host(), address.port())) {
-      socket.setSoTimeout((int) TIMEOUT.toMillis());
-      InputStream input = socket.getInputStream();
-      send(
-          socket,
-          encoder,
-          MqttMessageBuilders.connect()
-              .protocolVersion(MqttVersion.MQTT_5)
-              .clientId("desk")
-              .properties(session)
-              .build());
-      assertThat(input.read()).isEqualTo(CONNACK);
-      input.skipNBytes(input.read());
-      send(
-          socket,
-          encoder,
-          new MqttPublishMessage(
-              new MqttFixedHeader(
-                  MqttMessageType.PUBLISH, duplicate, MqttQoS.AT_LEAST_ONCE, true, 0),
-              new MqttPublishVariableHeader(topic, sequence, headers),
-              Unpooled.copiedBuffer("hold", UTF_8)));
-      assertThat(input.read()).isEqualTo(PUBACK);
-    }
+    encoder.writeOutbound(
+        MqttMessageBuilders.connect().protocolVersion(MqttVersion.MQTT_5).clientId("").build());
+    encoder.releaseOutbound();
+    send(socket, encoder, packets);
   }
 
   private static String createLargeHold() {
@@ -505,12 +615,15 @@ class QosOrderTest {
     send(socket, new EmbeddedChannel(MqttEncoder.INSTANCE), packet);
   }
 
-  /** An encoder keeps the protocol version of its CONNECT. */
-  private static void send(Socket socket, EmbeddedChannel encoder, MqttMessage packet)
+  private static void send(Socket socket, EmbeddedChannel encoder, MqttMessage... packets)
       throws IOException {
-    encoder.writeOutbound(packet);
-    ByteBuf bytes = encoder.readOutbound();
-    socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
-    bytes.release();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (MqttMessage packet : packets) {
+      encoder.writeOutbound(packet);
+      ByteBuf bytes = encoder.readOutbound();
+      output.writeBytes(ByteBufUtil.getBytes(bytes));
+      bytes.release();
+    }
+    output.writeTo(socket.getOutputStream());
   }
 }
