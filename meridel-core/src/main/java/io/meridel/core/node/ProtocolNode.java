@@ -169,7 +169,10 @@ public final class ProtocolNode implements Node {
       return;
     }
     switch (frame) {
-      case LinkFrame.Ping ping -> parts.links.onPing(peer, ping);
+      case LinkFrame.Ping ping -> {
+        parts.links.onPing(peer, ping);
+        parts.budget.getPeerOffers().recordOffer(peer);
+      }
       case LinkFrame.Preconnect _ -> {}
       case AdminFrame.DrainQuery _,
           AdminFrame.DrainProgress _,

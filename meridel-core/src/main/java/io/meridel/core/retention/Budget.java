@@ -1,6 +1,5 @@
 package io.meridel.core.retention;
 
-import io.meridel.core.link.Peer;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.KeepRule.Need;
 import io.meridel.wire.ControlRecord;
@@ -45,11 +44,11 @@ public final class Budget {
 
   private final Log log;
   private final SegmentTable segments;
+  private final PeerOffers peerOffers = new PeerOffers();
   private long submittedBytes;
   private long copiedBytes;
   private long encodingBytes;
   private long heldBacklogBytes;
-  private long peerOfferedBytes = Long.MAX_VALUE;
   private boolean rosterInView;
   private boolean pinAdvancing;
   private boolean full;
@@ -107,16 +106,20 @@ public final class Budget {
 
   /** Returns whether a run of {@code byteCount} may enter a stream now. */
   public boolean canSubmit(int byteCount) {
-    long availableBytes = Math.min(getOfferedBytes(), peerOfferedBytes);
+    long availableBytes = Math.min(getOfferedBytes(), peerOffers.getAvailableBytes());
     return !log.isDiskFull()
         && availableBytes > 0
         && (submittedBytes == 0
             || submittedBytes + byteCount <= availableBytes / ADMISSION_DIVISOR);
   }
 
-  /** Changes the bytes that this server has submitted to streams and that have no outcome. */
+  /**
+   * Changes the bytes that this server has submitted to streams and that have no outcome. A
+   * negative {@code byteCount} is a run that is stored, or may be.
+   */
   public void addSubmittedBytes(long byteCount) {
     submittedBytes += byteCount;
+    peerOffers.addCompletedBytes(Math.max(0, -byteCount));
   }
 
   /** Changes the bytes of the batches that this server has sealed and not yet appended. */
@@ -207,13 +210,8 @@ public final class Budget {
     return getFreePermille() == 0 ? 0 : Math.clamp(getOfferedBytes() >> 10, 0, Integer.MAX_VALUE);
   }
 
-  /** Notes what the neighbours offer. A send needs one of them, so the largest bounds admission. */
-  public void setPeers(List<Peer> peers) {
-    peerOfferedBytes =
-        peers.stream()
-            .mapToLong(peer -> (long) peer.getState().offeredKibibytes() << 10)
-            .max()
-            .orElse(Long.MAX_VALUE);
+  public PeerOffers getPeerOffers() {
+    return peerOffers;
   }
 
   /** Returns a 32nd of the budget, which is at least two segments. */
