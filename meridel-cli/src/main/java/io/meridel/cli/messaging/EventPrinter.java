@@ -36,6 +36,9 @@ final class EventPrinter implements SubscriptionListener {
   private final boolean printsProgress;
   private boolean awaitsState;
 
+  /** A writer drops the bytes of a failed write, so no later flush may report success. */
+  private @Nullable IOException outputFailure;
+
   /**
    * The cursor after the last event that was not discarded. A message builds its cursor on request.
    */
@@ -130,7 +133,7 @@ final class EventPrinter implements SubscriptionListener {
     runOutput(
         () -> {
           writeCursor("gap", "older messages were trimmed", cursor);
-          flush();
+          flushWriters();
         });
   }
 
@@ -152,7 +155,7 @@ final class EventPrinter implements SubscriptionListener {
 
   @Override
   public synchronized void onDrained() {
-    runOutput(this::flush);
+    runOutput(this::flushWriters);
   }
 
   @Override
@@ -207,8 +210,16 @@ final class EventPrinter implements SubscriptionListener {
     return printed == null ? subscription.getCursor() : printed.join(subscription.getCursor());
   }
 
-  /** Time spent blocked on the output is not idle time. */
+  /** Throws if this or any earlier write has failed. */
   synchronized void flush() throws IOException {
+    runOutput(this::flushWriters);
+    if (outputFailure != null) {
+      throw outputFailure;
+    }
+  }
+
+  /** Time spent blocked on the output is not idle time. */
+  private void flushWriters() throws IOException {
     long startNanos = System.nanoTime();
     if (jsonWriter != null) {
       jsonWriter.flush();
@@ -239,8 +250,8 @@ final class EventPrinter implements SubscriptionListener {
     try {
       action.run();
     } catch (IOException e) {
-      finished.completeExceptionally(
-          new IOException("cannot write the output: " + e.getMessage(), e));
+      outputFailure = new IOException("cannot write the output: " + e.getMessage(), e);
+      finished.completeExceptionally(outputFailure);
     }
   }
 
