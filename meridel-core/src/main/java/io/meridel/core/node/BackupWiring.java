@@ -4,6 +4,7 @@ import io.meridel.core.admin.Drain;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.wire.Frontier;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells a drain whether the data directory alone can restore a cluster. */
 record BackupWiring(NodeAssembly parts) implements Drain.Backup {
@@ -20,7 +21,10 @@ record BackupWiring(NodeAssembly parts) implements Drain.Backup {
 
   @Override
   public List<String> describeOtherHolders() {
-    return parts.administration.durableSubscriptions.describeBackupHolders();
+    return Stream.concat(
+            parts.administration.durableSubscriptions.describeBackupHolders().stream(),
+            parts.sessions.describeBackupHolders().stream())
+        .toList();
   }
 
   /** Between the baseline and the floor, a server keeps only its own custody. */

@@ -153,6 +153,11 @@ public final class ClientSessions implements SessionStore {
     return coverage.describeSoleSession(leavingServers);
   }
 
+  /** Names the other servers that a backup needs, each with one of its sessions. */
+  public List<String> describeBackupHolders() {
+    return coverage.describeBackupHolders();
+  }
+
   /** Returns whether a connection here may have resumed the session only to end with it. */
   public boolean isEndingHere(SessionKey key) {
     State state = table.find(key);

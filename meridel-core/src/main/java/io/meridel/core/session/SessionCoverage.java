@@ -4,6 +4,7 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.peer.SessionFrame;
 import io.meridel.wire.peer.SessionFrame.MissingSessionsAnswer;
@@ -11,17 +12,20 @@ import io.meridel.wire.peer.SessionFrame.MissingSessionsQuery;
 import io.meridel.wire.peer.SessionFrame.SessionName;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Finds a session whose unacknowledged messages only this server has, since the others began after
- * its cursor. This disk must then be neither replaced nor retired.
+ * its cursor. This disk must then be neither replaced nor retired. Also finds the servers that have
+ * the messages that a backup of this disk lacks.
  */
 final class SessionCoverage {
   private static final int MAX_ANSWER_CHARACTERS = 64 << 10;
@@ -32,8 +36,9 @@ final class SessionCoverage {
 
   private static final int MIN_COMPLETE_COUNT = 2;
 
-  /** {@code soleKeys} are the sessions that its server lacks and this one has. */
-  private record Answer(Set<SessionKey> soleKeys, long receivedAtMicros) {}
+  /** Its server lacks the sessions {@code missingKeys}, of which this one has {@code soleKeys}. */
+  private record Answer(
+      Set<SessionKey> missingKeys, Set<SessionKey> soleKeys, long receivedAtMicros) {}
 
   private final Context context;
   private final Roster roster;
@@ -78,6 +83,43 @@ final class SessionCoverage {
                     + "; let its client catch up, or discard it with Clean Start");
   }
 
+  /** Names the other servers that a backup needs, each with one of its sessions. */
+  List<String> describeBackupHolders() {
+    if (sessions.getHistory().findMissingKeys() == null) {
+      return List.of("any server that a repeat of this command names for MQTT sessions");
+    }
+    return selectBackupHolders().entrySet().stream()
+        .map(
+            entry ->
+                (entry.getKey() == Ids.NONE
+                        ? "a server that has not answered, if any has the messages"
+                        : roster.getName(entry.getKey()))
+                    + " (MQTT session "
+                    + entry.getValue().clientId()
+                    + ")")
+        .toList();
+  }
+
+  /**
+   * Returns servers that together have the sessions that this one lacks, each with one of those.
+   * {@link Ids#NONE} has a session that all answering servers lack.
+   */
+  private Map<Long, SessionKey> selectBackupHolders() {
+    Map<Long, SessionKey> keysByHolder = new LinkedHashMap<>();
+    for (SessionKey key :
+        Objects.requireNonNullElse(sessions.getHistory().findMissingKeys(), Set.<SessionKey>of())) {
+      List<Long> holders =
+          answersByServer.entrySet().stream()
+              .filter(entry -> !entry.getValue().missingKeys.contains(key))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (holders.stream().noneMatch(keysByHolder::containsKey)) {
+        keysByHolder.putIfAbsent(holders.isEmpty() ? Ids.NONE : Collections.min(holders), key);
+      }
+    }
+    return keysByHolder;
+  }
+
   void onQuery(MissingSessionsQuery query, Consumer<SessionFrame> reply) {
     RefusalReason reason = environment.findSendBlockReason();
     Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
@@ -101,15 +143,17 @@ final class SessionCoverage {
 
   /** Returns the sessions that the answering server lacks and this one has. */
   Set<SessionKey> onAnswer(MissingSessionsAnswer answer) {
+    Set<SessionKey> missingKeys = new HashSet<>();
     Set<SessionKey> soleKeys = new LinkedHashSet<>();
     for (SessionName name : answer.sessions()) {
       SessionKey key = new SessionKey(name.user(), name.clientId());
+      missingKeys.add(key);
       ReadPosition position = sessions.findReadPosition(key);
       if (position != null && sessions.getHolderQueries().isHolder(key, position)) {
         soleKeys.add(key);
       }
     }
-    answersByServer.put(answer.server(), new Answer(soleKeys, context.getNow()));
+    answersByServer.put(answer.server(), new Answer(missingKeys, soleKeys, context.getNow()));
     return soleKeys;
   }
 
@@ -132,18 +176,22 @@ final class SessionCoverage {
   }
 
   /**
-   * Keeps asking two servers that lack nothing, and takes the others in turn until it has those.
+   * Keeps asking two servers that lack nothing and those that a backup needs, and takes the others
+   * in turn until it has all of those.
    */
-  private List<Long> selectServers() {
-    List<Long> selected = new ArrayList<>();
+  private Set<Long> selectServers() {
+    Set<Long> selected = new LinkedHashSet<>();
     answersByServer.forEach(
         (server, answer) -> {
-          if (answer.soleKeys.isEmpty()) {
+          if (answer.soleKeys.isEmpty() && selected.size() < MIN_COMPLETE_COUNT) {
             selected.add(server);
           }
         });
-    if (selected.size() >= MIN_COMPLETE_COUNT) {
-      return selected.subList(0, MIN_COMPLETE_COUNT);
+    boolean hasCompleteServers = selected.size() == MIN_COMPLETE_COUNT;
+    selected.addAll(selectBackupHolders().keySet());
+    boolean lacksHolder = selected.remove(Ids.NONE);
+    if (hasCompleteServers && !lacksHolder) {
+      return selected;
     }
     Set<Long> ranked = new LinkedHashSet<>(roster.getSiteMembers(context.getSelf().site()));
     ranked.addAll(roster.getMembers());

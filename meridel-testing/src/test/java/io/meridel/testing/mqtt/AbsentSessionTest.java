@@ -214,6 +214,23 @@ class AbsentSessionTest {
   }
 
   @Test
+  void drainNamesTheHolderOfMessagesThatItsBackupWouldLack() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    replaceOtherDisks();
+
+    assertThat(drainServer("site1-2")).contains("a backup also needs site1-1 (MQTT session board)");
+  }
+
+  @Test
+  void drainOfAServerWithAllMessagesNamesNoOther() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+
+    assertThat(drainServer("site1-2")).contains("drained").doesNotContain("also needs");
+  }
+
+  @Test
   void retirementOfTheLastHolderLetsItsClientCatchUp() throws IOException, InterruptedException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
@@ -330,6 +347,14 @@ class AbsentSessionTest {
       }
       client.close();
     }
+  }
+
+  private String drainServer(String server) {
+    StringWriter output = new StringWriter();
+    Main.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .execute("drain", "--server", cluster.describeServer(server).client());
+    return output.toString();
   }
 
   private void replaceOtherDisks() throws IOException {
