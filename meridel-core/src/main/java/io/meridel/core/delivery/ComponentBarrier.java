@@ -44,6 +44,7 @@ public final class ComponentBarrier {
     final Predicate<String> sites;
     final boolean viewOnly;
     final Consumer<Boolean> action;
+    boolean includesStored;
     QueryRounds.@Nullable Round round;
     @Nullable Frontier target;
 
@@ -53,6 +54,10 @@ public final class ComponentBarrier {
       this.startedAtMicros = startedAtMicros;
       this.sites = sites;
       this.action = action;
+    }
+
+    boolean awaitsStored() {
+      return includesStored && (round == null || !round.isStoredDeliveredOrBlocked());
     }
   }
 
@@ -88,6 +93,16 @@ public final class ComponentBarrier {
   /** Waits for what {@code sites} have acknowledged, and tells {@code action} whether it came. */
   public void add(Predicate<String> sites, Consumer<Boolean> action) {
     addWaiter(new Waiter(context.getNow(), sites, false, action));
+  }
+
+  /**
+   * Like {@link #add} for all sites. It also waits for what an absent server may have delivered,
+   * and the reachable ones have only stored.
+   */
+  void addForStored(Consumer<Boolean> action) {
+    Waiter waiter = new Waiter(context.getNow(), _ -> true, false, action);
+    waiter.includesStored = true;
+    addWaiter(waiter);
   }
 
   /**
@@ -140,11 +155,13 @@ public final class ComponentBarrier {
                 waiter.viewOnly ? failedViewTarget : selectReported(available, waiter.sites));
       }
       Frontier target = waiter.target;
-      if (target != null && streams.covers(StreamState::getDelivered, target)) {
+      if (target != null
+          && streams.covers(StreamState::getDelivered, target)
+          && !waiter.awaitsStored()) {
         finishWaiter(waiter, true);
       } else if (context.getAge(waiter.startedAtMicros) <= Timing.MAX_MEMBER_LAG_MICROS) {
         waiters.add(waiter);
-      } else if (target == null || round == null) {
+      } else if (target == null || round == null || waiter.awaitsStored()) {
         waiter.action.accept(false);
       } else {
         Frontier obtainable =
@@ -175,6 +192,9 @@ public final class ComponentBarrier {
     } else if (waiter.round == null) {
       waiter.round =
           waiter.viewOnly ? rounds.requestViewRound() : rounds.requestRound(waiter.sites);
+      if (waiter.includesStored) {
+        waiter.round.includeStored();
+      }
     }
   }
 

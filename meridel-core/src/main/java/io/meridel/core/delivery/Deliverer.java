@@ -101,6 +101,10 @@ public final class Deliverer {
     this.paused = paused;
   }
 
+  public boolean isPaused() {
+    return paused;
+  }
+
   /** Stops delivery while the log has no space for its records. */
   public void setWaitingForSpace(boolean waitingForSpace) {
     if (this.waitingForSpace && !waitingForSpace) {
@@ -125,6 +129,15 @@ public final class Deliverer {
     HeldQueue queue = queues.get(stream.getId());
     HeldQueue.Entry entry = queue == null || queue.getBlockReason() == null ? null : queue.peek();
     return entry == null ? 0 : context.getAge(entry.receivedAt());
+  }
+
+  /** Returns whether the next batch of {@code stream} is read, and lacks a predecessor now. */
+  public boolean lacksPredecessor(StreamState stream) {
+    HeldQueue queue = queues.get(stream.getId());
+    HeldQueue.Entry entry = queue == null ? null : queue.peek();
+    return queue != null
+        && entry != null
+        && rule.findMissingPredecessor(queue, entry.header()) != null;
   }
 
   /** Returns about how many bytes of {@code stream} are received and not delivered. */

@@ -99,8 +99,7 @@ public final class DeliveryRule {
     startPhase = phase;
   }
 
-  @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry) {
-    BatchHeader header = entry.header();
+  @Nullable BlockReason findMissingPredecessor(HeldQueue queue, BatchHeader header) {
     BlockReason missing = queue.findMissingDependency(header, streams);
     if (missing != null && context.isEnabled(Rule.DELIVER_AFTER_DEPENDENCIES)) {
       return missing;
@@ -113,6 +112,15 @@ public final class DeliveryRule {
     if (!awaitedSites.isEmpty()) {
       siteBarriers.recordWait(header, awaitedSites);
       return new UnansweredBarrier(awaitedSites.getFirst());
+    }
+    return null;
+  }
+
+  @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry) {
+    BatchHeader header = entry.header();
+    BlockReason missing = findMissingPredecessor(queue, header);
+    if (missing != null) {
+      return missing;
     }
     if (!hasSecondCopy(queue.getStream(), entry)) {
       return new NoSecondCopy();

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** At a site's leader, answers the barriers that wait for that site or for one without servers. */
@@ -55,9 +54,11 @@ public final class SiteBarrierResponder {
       return;
     }
     if (isOwnSite(answer) && canAnswerFromSite(answer, barrier)) {
-      answerAfter(answer, answer.site()::equals, () -> canAnswerFromSite(answer, barrier));
+      componentBarrier.add(
+          answer.site()::equals, prepareAnswer(answer, () -> canAnswerFromSite(answer, barrier)));
     } else if (canAnswerFromCluster(answer, barrier)) {
-      answerAfter(answer, _ -> true, () -> canAnswerFromCluster(answer, barrier));
+      componentBarrier.addForStored(
+          prepareAnswer(answer, () -> canAnswerFromCluster(answer, barrier)));
     }
   }
 
@@ -65,21 +66,16 @@ public final class SiteBarrierResponder {
     return answer.site().equals(context.getSelf().site());
   }
 
-  /**
-   * Publishes {@code answer} after what {@code sites} have, if {@code precondition} still holds.
-   */
-  private void answerAfter(
-      SiteBarrierAnswer answer, Predicate<String> sites, BooleanSupplier precondition) {
+  /** Returns the action that publishes {@code answer}, if {@code precondition} still holds. */
+  private Consumer<Boolean> prepareAnswer(SiteBarrierAnswer answer, BooleanSupplier precondition) {
     startedAnswers.add(answer);
-    componentBarrier.add(
-        sites,
-        passed -> {
-          if (passed && precondition.getAsBoolean()) {
-            controlPublisher.accept(answer);
-          } else {
-            startedAnswers.remove(answer);
-          }
-        });
+    return passed -> {
+      if (passed && precondition.getAsBoolean()) {
+        controlPublisher.accept(answer);
+      } else {
+        startedAnswers.remove(answer);
+      }
+    };
   }
 
   /** An app that has stayed in this site does not wait for its absent servers. */

@@ -209,7 +209,14 @@ public final class NodeAssembly implements ReplicatedState {
             context,
             router,
             new QueryWiring(
-                context.getSelf().site(), streams, journal, readiness, initialCatchUp, admission));
+                context.getSelf().site(),
+                streams,
+                journal,
+                readiness,
+                initialCatchUp,
+                admission,
+                deliverer,
+                gate));
     queryRounds =
         new QueryRounds(
             context,

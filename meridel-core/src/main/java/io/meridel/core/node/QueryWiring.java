@@ -1,9 +1,11 @@
 package io.meridel.core.node;
 
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.membership.InitialCatchUp;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.query.FrontierQueries;
+import io.meridel.core.replication.ReserveGate;
 import io.meridel.core.sequencing.Admission;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
@@ -17,7 +19,9 @@ record QueryWiring(
     Journal journal,
     Readiness readiness,
     InitialCatchUp initialCatchUp,
-    Admission admission)
+    Admission admission,
+    Deliverer deliverer,
+    ReserveGate gate)
     implements FrontierQueries.Source {
   @Override
   public boolean isReady() {
@@ -52,5 +56,27 @@ record QueryWiring(
                             && sequencers.test(stream.getSequencer())
                         ? stream.getDurable()
                         : 0));
+  }
+
+  @Override
+  public Frontier getStored() {
+    return streams.collectUndelivered(StreamState::getDurable);
+  }
+
+  @Override
+  public boolean isDeliveredOrBlocked(Frontier stored) {
+    return stored.allMatch(
+        (id, sequence) -> {
+          StreamState stream = streams.get(id);
+          return stream.getDelivered() >= sequence || isBlocked(stream);
+        });
+  }
+
+  private boolean isBlocked(StreamState stream) {
+    return stream.getDelivered() == stream.getDeliveryAppended()
+        && !deliverer.isPaused()
+        && (stream.getReceived() > stream.getDelivered()
+            ? deliverer.lacksPredecessor(stream)
+            : gate.lacksPredecessor(stream));
   }
 }

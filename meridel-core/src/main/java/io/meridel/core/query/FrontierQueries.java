@@ -34,6 +34,15 @@ public final class FrontierQueries {
      * sequencers}.
      */
     Frontier getAcknowledged(LongPredicate sequencers);
+
+    /** Returns the synced prefixes of all undelivered streams. It is not causally closed. */
+    Frontier getStored();
+
+    /**
+     * Returns whether each stream is delivered up to {@code stored}, or up to a batch that lacks a
+     * predecessor.
+     */
+    boolean isDeliveredOrBlocked(Frontier stored);
   }
 
   private record SentQuery(long sentAtMicros, Consumer<FrontierAnswer> onAnswer) {}
@@ -59,12 +68,19 @@ public final class FrontierQueries {
     router.sendToServer(server, new QueryMessage.DeliveredQuery(queryId, token));
   }
 
-  void queryAcknowledged(long server, Consumer<FrontierAnswer> onAnswer) {
-    router.sendToServer(server, new QueryMessage.AcknowledgedQuery(register(onAnswer)));
+  void queryAcknowledged(long server, boolean includesStored, Consumer<FrontierAnswer> onAnswer) {
+    router.sendToServer(
+        server, new QueryMessage.AcknowledgedQuery(register(onAnswer), includesStored));
   }
 
-  void querySite(String site, boolean viewOnly, Consumer<FrontierAnswer> onAnswer) {
-    router.sendToSite(site, new QueryMessage.SiteQuery(register(onAnswer), viewOnly));
+  void querySite(
+      String site, boolean viewOnly, boolean includesStored, Consumer<FrontierAnswer> onAnswer) {
+    router.sendToSite(
+        site, new QueryMessage.SiteQuery(register(onAnswer), viewOnly, includesStored));
+  }
+
+  boolean isDeliveredOrBlocked(Frontier stored) {
+    return source.isDeliveredOrBlocked(stored);
   }
 
   void onDeliveredQuery(Endpoint origin, QueryMessage.DeliveredQuery query) {
@@ -74,7 +90,11 @@ public final class FrontierQueries {
 
   void onAcknowledgedQuery(
       Endpoint origin, QueryMessage.AcknowledgedQuery query, LongPredicate sequencers) {
-    sendAnswer(origin, query.queryId(), source.getAcknowledged(sequencers));
+    sendAnswer(
+        origin,
+        query.queryId(),
+        source.getAcknowledged(sequencers),
+        query.includesStored() ? source.getStored() : Frontier.EMPTY);
   }
 
   void onAnswer(FrontierAnswer answer) {
@@ -93,7 +113,7 @@ public final class FrontierQueries {
     waitingQueries = new ArrayList<>();
     for (WaitingQuery waiting : queries) {
       if (source.hasDelivered(waiting.query.token())) {
-        sendAnswer(waiting.origin, waiting.query.queryId(), source.getDelivered());
+        sendAnswer(waiting.origin, waiting.query.queryId(), source.getDelivered(), Frontier.EMPTY);
       } else {
         waitingQueries.add(waiting);
       }
@@ -118,9 +138,10 @@ public final class FrontierQueries {
     return queryId;
   }
 
-  private void sendAnswer(Endpoint origin, long queryId, Frontier frontier) {
+  private void sendAnswer(Endpoint origin, long queryId, Frontier frontier, Frontier stored) {
     List<Long> self = List.of(context.getSelfId());
     router.send(
-        origin, new FrontierAnswer(queryId, self, source.isPartial() ? self : List.of(), frontier));
+        origin,
+        new FrontierAnswer(queryId, self, source.isPartial() ? self : List.of(), frontier, stored));
   }
 }

@@ -44,6 +44,8 @@ public final class QueryRounds {
     /** The members of the view at the requests. They count for as long as they are reachable. */
     private final Set<Long> requestedMembers = new HashSet<>();
 
+    private boolean includesStored;
+    private Frontier stored = Frontier.EMPTY;
     private long viewId;
     private long startedAtMicros;
     private long sentAtMicros;
@@ -93,6 +95,22 @@ public final class QueryRounds {
       directSites.add(site);
     }
 
+    /** Also asks for the batches that the servers have synced and not delivered. */
+    public Round includeStored() {
+      includesStored = true;
+      return this;
+    }
+
+    /**
+     * Returns whether each stream of {@link #includeStored} is delivered here, or waits for a
+     * predecessor. If the answered frontiers are delivered too, so is all that a silent server had
+     * delivered with a second copy at an answering one: the first other such batch would be next in
+     * its stream, and lack no predecessor.
+     */
+    public boolean isStoredDeliveredOrBlocked() {
+      return queries.isDeliveredOrBlocked(stored);
+    }
+
     /** Returns whether {@code server} has answered for all that it has ever delivered. */
     public boolean hasWholeAnswer(long server) {
       return answeredServers.contains(server) && !partialServers.contains(server);
@@ -119,9 +137,12 @@ public final class QueryRounds {
         }
         if (isOwnSite(site) || directSites.contains(site) || answersBySite.containsKey(site)) {
           listUnanswered(site)
-              .forEach(server -> queries.queryAcknowledged(server, answer -> add(site, answer)));
+              .forEach(
+                  server ->
+                      queries.queryAcknowledged(
+                          server, includesStored, answer -> add(site, answer)));
         } else {
-          queries.querySite(site, viewOnly, answer -> add(site, answer));
+          queries.querySite(site, viewOnly, includesStored, answer -> add(site, answer));
         }
       }
     }
@@ -133,6 +154,7 @@ public final class QueryRounds {
         answeredServers.addAll(answer.servers());
         partialServers.addAll(answer.partialServers());
         answers.add(answer);
+        stored = stored.join(answer.stored());
       }
     }
 
@@ -242,9 +264,11 @@ public final class QueryRounds {
       case QueryMessage.DeliveredQuery query -> queries.onDeliveredQuery(origin, query);
       case QueryMessage.AcknowledgedQuery query ->
           queries.onAcknowledgedQuery(origin, query, view::contains);
-      case QueryMessage.SiteQuery(long queryId, boolean viewOnly) ->
-          siteRequests.add(
-              new SiteRequest(origin, queryId, requestRound(this::isOwnSite, viewOnly)));
+      case QueryMessage.SiteQuery(long queryId, boolean viewOnly, boolean includesStored) -> {
+        Round round = requestRound(this::isOwnSite, viewOnly);
+        round.includesStored |= includesStored;
+        siteRequests.add(new SiteRequest(origin, queryId, round));
+      }
       case FrontierAnswer answer -> queries.onAnswer(answer);
     }
   }
@@ -284,7 +308,8 @@ public final class QueryRounds {
             request.queryId,
             siteMembers.stream().filter(round.answeredServers::contains).toList(),
             List.copyOf(round.partialServers),
-            round.getFrontier(this::isOwnSite)));
+            round.getFrontier(this::isOwnSite),
+            round.stored));
     return true;
   }
 

@@ -90,6 +90,19 @@ public final class ReserveGate {
     return waitingByStream.containsKey(stream);
   }
 
+  /**
+   * Returns whether the next batch of {@code stream}, whose received batches are all delivered,
+   * waits here and lacks a predecessor.
+   */
+  public boolean lacksPredecessor(StreamState stream) {
+    WaitingQueue waiting = waitingByStream.get(stream);
+    if (waiting == null) {
+      return false;
+    }
+    BatchHeader header = waiting.arrivals.element().batch().header();
+    return header.firstSequence() == stream.getReceived() + 1 && !isDeliverable(stream, header);
+  }
+
   /** Returns the credit that the log's space allows for the backlog of {@code stream}. */
   long computeBacklogCreditBytes(StreamState stream) {
     return backlogAdmission.computeCreditBytes(stream);

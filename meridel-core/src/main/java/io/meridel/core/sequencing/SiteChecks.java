@@ -40,7 +40,7 @@ final class SiteChecks {
   /** The wait of one session. */
   final class Check {
     private final long startedAtMicros = context.getNow();
-    private final QueryRounds.Round round = rounds.requestViewRound();
+    private final QueryRounds.Round round = rounds.requestViewRound().includeStored();
     private final Set<String> remainingSites;
     private final List<Long> previousServers;
     private final Set<Long> unknownServers;
@@ -117,7 +117,7 @@ final class SiteChecks {
           && hasDeliveredLastFrontier()
           && findFrontier(site) == null
           && round.findSiteFrontier(site, this::isFailedPreviousServer) != null) {
-        componentRound = rounds.requestRound(_ -> true);
+        componentRound = rounds.requestRound(_ -> true).includeStored();
       }
     }
 
@@ -151,7 +151,11 @@ final class SiteChecks {
           return answered;
         }
         if (componentRound != null && componentRound.isComplete(_ -> true)) {
-          return componentRound.getFrontier(_ -> true);
+          Frontier frontier = componentRound.getFrontier(_ -> true);
+          if (streams.covers(StreamState::getDelivered, frontier)
+              && componentRound.isStoredDeliveredOrBlocked()) {
+            return frontier;
+          }
         }
       }
       List<Long> servers = createBarrier().selectServers(links.getRoster().getSiteMembers(site));
@@ -186,7 +190,8 @@ final class SiteChecks {
               .map(site -> round.findSiteFrontier(site, _ -> true))
               .allMatch(
                   frontier ->
-                      frontier == null || streams.covers(StreamState::getDelivered, frontier));
+                      frontier == null || streams.covers(StreamState::getDelivered, frontier))
+          && round.isStoredDeliveredOrBlocked();
     }
 
     private boolean isDelivered(String site) {

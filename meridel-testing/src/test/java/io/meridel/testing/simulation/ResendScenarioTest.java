@@ -533,7 +533,6 @@ class ResendScenarioTest {
 
   /** The second server has synced the hold, and lacks its predecessor. */
   @Test
-  @ExpectedFailure(bug = "simulation-4", message = "the release before its hold")
   void failoverFollowsAHoldThatItsOtherHolderHasNotDelivered() {
     Scenario sites = new Scenario(new Settings(List.of(1, 1, 2)));
     SimulatedServer first = sites.getServer("site1-1");
