@@ -3,6 +3,7 @@ package io.meridel.client;
 import io.meridel.client.protocol.FailbackTimer;
 import io.meridel.client.protocol.FailureDetector;
 import io.meridel.client.protocol.ReconnectBudget;
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.ProducerId;
@@ -311,6 +312,7 @@ final class ConnectionManager {
   /** Returns only by an exception. */
   private void readFrames(Connection source, InetSocketAddress address)
       throws IOException, InterruptedException {
+    List<FirstCopy> firstCopies = new ArrayList<>();
     while (true) {
       Connection.ReceivedFrame received =
           source.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
@@ -323,9 +325,13 @@ final class ConnectionManager {
         BufferPool.recycle(buffer);
       }
       if (frame instanceof ServerFrame.Stored stored) {
-        pipeline.onStored(null, stored);
+        pipeline.onStored(null, stored, List.copyOf(firstCopies));
+        firstCopies.clear();
       } else if (frame instanceof ServerFrame.NamedStored named) {
-        pipeline.onStored(named.messages(), named.stored());
+        pipeline.onStored(named.messages(), named.stored(), List.copyOf(firstCopies));
+        firstCopies.clear();
+      } else if (frame instanceof ServerFrame.FirstCopyFound found) {
+        firstCopies.add(found.copy());
       } else if (frame instanceof ServerFrame.SessionFrontier answer) {
         pipeline.onFrontier(answer);
       } else if (frame instanceof ServerFrame.PublishWaiting waiting) {

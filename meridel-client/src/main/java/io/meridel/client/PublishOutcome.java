@@ -1,5 +1,7 @@
 package io.meridel.client;
 
+import io.meridel.wire.FirstCopy;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
@@ -14,13 +16,20 @@ public sealed interface PublishOutcome {
     private final long clusterId;
     private final List<ProducerRun> idRuns;
     private final ServerFrame.Stored run;
+    private final List<FirstCopy> firstCopies;
     private final int index;
 
     /** {@code idRuns} is one run of all messages, or a run for each. */
-    Stored(long clusterId, List<ProducerRun> idRuns, ServerFrame.Stored run, int index) {
+    Stored(
+        long clusterId,
+        List<ProducerRun> idRuns,
+        ServerFrame.Stored run,
+        List<FirstCopy> firstCopies,
+        int index) {
       this.clusterId = clusterId;
       this.idRuns = idRuns;
       this.run = run;
+      this.firstCopies = firstCopies;
       this.index = index;
     }
 
@@ -31,8 +40,9 @@ public sealed interface PublishOutcome {
 
     /** Returns the token of this message and its causal past. */
     public Token getToken() {
+      Frontier runToken = run.dependencies().advance(run.stream(), run.streamSequence() + index);
       return new Token(
-          clusterId, run.dependencies().advance(run.stream(), run.streamSequence() + index));
+          clusterId, FirstCopy.selectToken(firstCopies, run.firstSequence() + index, runToken));
     }
 
     /** Returns the names of the two servers. */

@@ -5,6 +5,7 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.ProducerState.Refusal;
 import io.meridel.client.protocol.ProducerState.Run;
 import io.meridel.client.protocol.ServerContact;
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -79,6 +80,8 @@ final class PublishPipeline {
 
   /** The ids of the run whose outcome is being applied. */
   private List<ProducerRun> storedIdRuns = List.of();
+
+  private List<FirstCopy> storedFirstCopies = List.of();
 
   private @Nullable PendingRun openRun;
   private @Nullable Frontier openRunFirstToken;
@@ -300,13 +303,17 @@ final class PublishPipeline {
   }
 
   /** {@code namedMessages} is null unless the producer is named. */
-  void onStored(@Nullable List<ProducerRun> namedMessages, ServerFrame.Stored stored) {
+  void onStored(
+      @Nullable List<ProducerRun> namedMessages,
+      ServerFrame.Stored stored,
+      List<FirstCopy> firstCopies) {
     runLocked(
         () -> {
           storedIdRuns =
               namedMessages == null
                   ? List.of(new ProducerRun(producer, stored.firstSequence(), stored.count()))
                   : namedMessages;
+          storedFirstCopies = firstCopies;
           state.onStored(stored);
           if (hasUnsentRuns()) {
             signalWriterUnlessLingering();
@@ -700,13 +707,16 @@ final class PublishPipeline {
       run.messages().recycleBuffer();
       long storedClusterId = clusterId;
       List<ProducerRun> idRuns = storedIdRuns;
+      List<FirstCopy> firstCopies = storedFirstCopies;
       progressed = true;
       finishRun(
           run.messages(),
           () ->
               run.messages()
                   .complete(
-                      index -> new PublishOutcome.Stored(storedClusterId, idRuns, stored, index)));
+                      index ->
+                          new PublishOutcome.Stored(
+                              storedClusterId, idRuns, stored, firstCopies, index)));
       reportDueRefusals();
     }
 

@@ -1,5 +1,6 @@
 package io.meridel.core;
 
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
@@ -86,6 +87,11 @@ public interface Publisher {
       return false;
     }
 
+    /** Returns whether the outcome of a resend waits for {@link Stored#firstCopies}. */
+    default boolean needsFirstCopies() {
+      return true;
+    }
+
     /** Returns how long a run waits for admission before it is refused as overloaded. */
     default long getAdmissionTimeoutMicros() {
       return 2_000_000;
@@ -93,12 +99,13 @@ public interface Publisher {
   }
 
   /**
-   * One run is on two disks. Its message at index {@code i} has the token {@code
-   * dependencies.advance(stream, streamSequence + i)}.
+   * One run is on two disks. This copy of its message at index {@code i} has the token {@code
+   * dependencies.advance(stream, streamSequence + i)}, which the producer's next run must follow.
    *
    * @param runs the ids of the messages: one run, or one for each message of a named producer
    * @param storedOn the names of the two servers
    * @param held whether the run waits for predecessors that are unreachable
+   * @param firstCopies the delivered copies of its messages that precede this one
    */
   record Stored(
       List<ProducerRun> runs,
@@ -106,7 +113,22 @@ public interface Publisher {
       long streamSequence,
       Frontier dependencies,
       List<String> storedOn,
-      boolean held) {
+      boolean held,
+      List<FirstCopy> firstCopies) {
+    /** Returns the token that the app gets for the message with the number {@code sequence}. */
+    public Frontier getToken(long sequence) {
+      return FirstCopy.selectToken(
+          firstCopies,
+          sequence,
+          dependencies.advance(stream, streamSequence + sequence - firstSequence()));
+    }
+
+    public Stored withFirstCopies(List<FirstCopy> copies) {
+      return copies.equals(firstCopies)
+          ? this
+          : new Stored(runs, stream, streamSequence, dependencies, storedOn, held, copies);
+    }
+
     public long firstSequence() {
       return runs.getFirst().firstSequence();
     }

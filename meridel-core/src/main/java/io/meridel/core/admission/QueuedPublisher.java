@@ -107,6 +107,11 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
   }
 
   @Override
+  public boolean needsFirstCopies() {
+    return listener.needsFirstCopies();
+  }
+
+  @Override
   public int peekCostBytes() {
     return queued.isEmpty() ? 0 : queued.element().costBytes();
   }

@@ -39,8 +39,10 @@ final class PublishSession implements Publisher {
       Frontier token,
       List<ControlRecord> controlRecords,
       SharedBuffer block,
-      long acceptedAt,
+      long acceptedJournalIndex,
       long journalEnd) {}
+
+  private record StoredRun(Stored stored, long acceptedJournalIndex) {}
 
   private final Publishing publishing;
   private final Router router;
@@ -51,7 +53,8 @@ final class PublishSession implements Publisher {
   private final Listener listener;
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
   private final ArrayDeque<Entry> queued = new ArrayDeque<>();
-  private final ArrayDeque<Stored> unreported = new ArrayDeque<>();
+  private final ArrayDeque<StoredRun> unreported = new ArrayDeque<>();
+  private final OutcomeQueue outcomes;
   private PredecessorProbe.@Nullable Wait predecessorWait;
   private HistoryChecks.@Nullable Check gapCheck;
   private @Nullable ProducerRun firstRun;
@@ -90,6 +93,7 @@ final class PublishSession implements Publisher {
     this.producer = producer;
     this.predecessorInToken = predecessorInToken;
     this.listener = listener;
+    this.outcomes = new OutcomeQueue(context, publishing.getFirstCopySearch(), listener);
   }
 
   @Override
@@ -213,7 +217,7 @@ final class PublishSession implements Publisher {
             token,
             controlRecords,
             block,
-            context.getNow(),
+            context.getLog().getJournalEnd(),
             controlRecords.isEmpty() ? 0 : context.getLog().getJournalEnd()));
     publishing.schedule(this, block.size());
   }
@@ -222,6 +226,7 @@ final class PublishSession implements Publisher {
   public void close() {
     closed = true;
     unreported.clear();
+    outcomes.discardOutcomes();
     restart();
     discardQueued();
   }
@@ -483,7 +488,8 @@ final class PublishSession implements Publisher {
                 received.resent(),
                 !hasProducerGap()));
     entry.block().release();
-    return new Entry(entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedAt(), 0);
+    return new Entry(
+        entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedJournalIndex(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {
@@ -507,14 +513,16 @@ final class PublishSession implements Publisher {
       submittedAsHeld = false;
       wake();
     }
-    unreported.add(
+    Stored stored =
         new Stored(
             entry.runs(),
             receipt.stream(),
             receipt.streamSequence(),
             receipt.dependencies(),
             receipt.storedOn(),
-            held));
+            held,
+            List.of());
+    unreported.add(new StoredRun(stored, entry.acceptedJournalIndex()));
     if (!reportDelivered()) {
       publishing.awaitDelivery(this);
     }
@@ -522,10 +530,26 @@ final class PublishSession implements Publisher {
 
   /** Reports the stored runs that are delivered or held. Returns whether none remains. */
   boolean reportDelivered() {
-    while (!unreported.isEmpty() && isReportable(unreported.element())) {
-      listener.onStored(unreported.remove());
+    while (!unreported.isEmpty() && isReportable(unreported.element().stored())) {
+      StoredRun run = unreported.remove();
+      outcomes.addOutcome(run.stored(), countSearchedMessages(run));
     }
-    return unreported.isEmpty();
+    return outcomes.reportOutcomes() && unreported.isEmpty();
+  }
+
+  /** Returns how many messages of {@code run} are delivered, or 0 if none has an earlier copy. */
+  private int countSearchedMessages(StoredRun run) {
+    Stored stored = run.stored();
+    if (producer.isControl() || !listener.needsFirstCopies()) {
+      return 0;
+    }
+    if (stored.held()) {
+      long lastDelivered = publishing.getNamedProducers().findLastDelivered(stored.runs());
+      return Math.clamp(lastDelivered - stored.firstSequence() + 1, 0, stored.count());
+    }
+    return publishing.getFirstCopySearch().hasDuplicatesFrom(run.acceptedJournalIndex())
+        ? stored.count()
+        : 0;
   }
 
   private boolean isReportable(Stored stored) {

@@ -64,6 +64,7 @@ public final class Publishing {
   private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
   private final HistoryChecks historyChecks;
   private final CommonPast commonPast;
+  private final FirstCopySearch firstCopySearch;
   private final SiteChecks siteChecks;
   private final PreviousSites previousSites;
   private final NamedProducers namedProducers;
@@ -97,6 +98,7 @@ public final class Publishing {
             context.getLog(), streams, historyChecks, admission.getAvailability());
     this.commonPast =
         new CommonPast(context, links.getRoster(), streams, journal, admission, historyChecks);
+    this.firstCopySearch = new FirstCopySearch(context, streams, journal);
     this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
@@ -277,6 +279,9 @@ public final class Publishing {
   public void runCycle() {
     routers.forEach(Router::completeReceived);
     sessionsAwaitingDelivery.removeIf(PublishSession::reportDelivered);
+    if (firstCopySearch.runCycle()) {
+      sessionsAwaitingDelivery.removeIf(PublishSession::reportDelivered);
+    }
     heldSubjectScan.runCycle();
     admissionControl.runCycle();
     if (!dueCheckers.isEmpty()) {
@@ -356,6 +361,10 @@ public final class Publishing {
     return check != null && heldRouter.isAtLimit() && check.needsBarrier()
         ? RefusalReason.TOO_MANY_SIDE_STREAMS
         : admission.findRefusal();
+  }
+
+  FirstCopySearch getFirstCopySearch() {
+    return firstCopySearch;
   }
 
   SiteChecks getSiteChecks() {

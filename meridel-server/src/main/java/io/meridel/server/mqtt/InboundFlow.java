@@ -737,11 +737,7 @@ final class InboundFlow implements PublishSession.Listener {
     if (ack.packet().tokenRequested() && stored != null) {
       MessageId id =
           new MessageId(stored.runs().getFirst().producer(), ack.receipt().id.sequence());
-      long streamSequence = stored.streamSequence() + id.sequence() - stored.firstSequence();
-      Token token =
-          new Token(
-              services.getConfig().clusterId(),
-              stored.dependencies().advance(stored.stream(), streamSequence));
+      Token token = new Token(services.getConfig().clusterId(), stored.getToken(id.sequence()));
       properties = new MqttProperties();
       properties.add(new UserProperty(HeaderMapping.ID, id.toString()));
       HeaderMapping.addToken(properties, HeaderMapping.TOKEN, token);

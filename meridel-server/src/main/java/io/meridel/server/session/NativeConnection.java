@@ -316,6 +316,12 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     @Override
+    public boolean needsFirstCopies() {
+      // Protocol versions 1 and 2 have no frame for them.
+      return session != null && session.version > 2;
+    }
+
+    @Override
     public void onWaiting(int windowBytes) {
       output.send(new ServerFrame.PublishWaiting(windowBytes));
     }
@@ -332,6 +338,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               stored.dependencies(),
               stored.storedOn(),
               stored.held());
+      stored.firstCopies().forEach(copy -> output.send(new ServerFrame.FirstCopyFound(copy)));
       output.send(named ? new ServerFrame.NamedStored(stored.runs(), frame) : frame);
       updateBackpressure();
     }

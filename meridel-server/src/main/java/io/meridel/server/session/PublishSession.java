@@ -37,6 +37,7 @@ public final class PublishSession {
 
   private final SessionServices services;
   private final boolean pacedByClient;
+  private final boolean needsFirstCopies;
   private final boolean predecessorInToken;
   private final boolean exemptFromDrain;
   private final Publisher.@Nullable Fence fence;
@@ -97,6 +98,11 @@ public final class PublishSession {
       return false;
     }
 
+    /** See {@link Publisher.Listener#needsFirstCopies}. */
+    default boolean needsFirstCopies() {
+      return true;
+    }
+
     /** See {@link Publisher.Listener#onWaiting}. Called only if {@link #isPacedByClient}. */
     default void onWaiting(int windowBytes) {}
   }
@@ -116,6 +122,7 @@ public final class PublishSession {
     this.producer = producer;
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
+    this.needsFirstCopies = listener.needsFirstCopies();
     this.predecessorInToken = listener.isPredecessorInToken();
     this.fence = listener.getFence();
     this.exemptFromDrain = listener.isExemptFromDrain();
@@ -386,6 +393,11 @@ public final class PublishSession {
     @Override
     public boolean isExemptFromDrain() {
       return exemptFromDrain;
+    }
+
+    @Override
+    public boolean needsFirstCopies() {
+      return needsFirstCopies;
     }
 
     @Override

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.PreviousServers;
@@ -64,6 +65,21 @@ class MqttPublishTest {
         .containsEntry("held", "false");
     assertThat(client.receiveReply(PUBACK, 2).get("id")).endsWith(":3");
     assertThat(listRuns()).hasSize(1);
+  }
+
+  @Test
+  void acknowledgementOfAResendHasTheTokenOfItsFirstCopy() throws IOException {
+    server.changeNode(
+        node -> node.firstCopies = List.of(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));
+    RawMqttClient client = new RawMqttClient(server);
+    client.send(
+        createConnect("a", "after", "").build(),
+        createPublish("a", 1, 1, false),
+        createPublish("b", 1, 2, false));
+    client.receive(MqttMessageType.CONNACK);
+    assertThat(client.receiveReply(PUBACK, 1)).containsEntry("token", formatToken(REMOTE));
+    assertThat(client.receiveReply(PUBACK, 2))
+        .containsEntry("token", formatToken(Frontier.of(FakeNode.STREAM, 2)));
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.CausalOrder;
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -58,6 +59,8 @@ public final class FakeNode {
 
   /** Whether runs are acknowledged as held. */
   public boolean held;
+
+  public List<FirstCopy> firstCopies = List.of();
 
   /** What each publisher has stated when it was opened. */
   public final List<UnknownPast> unknownPasts = new ArrayList<>();
@@ -291,7 +294,8 @@ public final class FakeNode {
                     first,
                     token,
                     List.of("a", "b"),
-                    held));
+                    held,
+                    firstCopies));
           });
       setWritesPaused(writesPaused);
     }

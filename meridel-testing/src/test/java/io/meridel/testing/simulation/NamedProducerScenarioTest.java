@@ -64,7 +64,7 @@ class NamedProducerScenarioTest {
     Frontier getToken() {
       assertThat(refusal).isNull();
       Publisher.Stored run = Objects.requireNonNull(stored);
-      return run.dependencies().advance(run.stream(), run.streamSequence());
+      return run.getToken(run.firstSequence());
     }
   }
 
@@ -424,7 +424,6 @@ class NamedProducerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "trace-2", message = "the order of the resent hold and its release")
   void outcomeOfAResendPrecedesTheSuccessorOfItsFirstCopy() {
     Frontier hold = publishNew(north, 1, "hold").getToken();
     Frontier release = publishUndigested(north, ProducerId.hashName("crew"), 1, hold);

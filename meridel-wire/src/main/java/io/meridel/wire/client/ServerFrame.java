@@ -4,6 +4,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Codec;
 import io.meridel.wire.DurableIdentity;
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
@@ -93,6 +94,13 @@ public sealed interface ServerFrame {
   /** The outcome of a named run. {@code messages} has a run for each message, with its id. */
   @Tag(40)
   record NamedStored(List<ProducerRun> messages, Stored stored) implements ServerFrame {}
+
+  /**
+   * Precedes the outcome of a resent run. The app gets the tokens of {@code copy} for those
+   * messages, and the outcome's own position still orders the producer's next run.
+   */
+  @Tag(71)
+  record FirstCopyFound(FirstCopy copy) implements ServerFrame {}
 
   /**
    * The server is working on the connection's runs. It repeats this while their outcomes are late.

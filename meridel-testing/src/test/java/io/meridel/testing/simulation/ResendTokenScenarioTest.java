@@ -1,0 +1,176 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.core.Publisher;
+import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.CausalOrder;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.SendHistory;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageDigests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tokens in the outcomes of resends. Each run has a session of its own. */
+class ResendTokenScenarioTest {
+  private static final ProducerId PRODUCER = ProducerId.hashName("yard");
+  private static final ProducerId OTHER_PRODUCER = ProducerId.hashName("crew");
+
+  private final Scenario scenario = new Scenario(Settings.createUniform(2, 3), _ -> false);
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer north = scenario.getServer("site1-1");
+  private final SimulatedServer south = scenario.getServer("site2-1");
+  private boolean named = true;
+
+  private static final class TokenCollector implements Publisher.Listener {
+    final List<Frontier> tokens = new ArrayList<>();
+
+    @Override
+    public void onStored(Publisher.Stored stored) {
+      LongStream.range(0, stored.count())
+          .forEach(index -> tokens.add(stored.getToken(stored.firstSequence() + index)));
+    }
+
+    @Override
+    public void onRefused(long firstSequence, RefusalReason reason) {
+      throw new AssertionError("the run at " + firstSequence + " was refused: " + reason);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runHasTheTokensOfFirstCopiesInSeveralBatches(boolean usesName) {
+    named = usesName;
+    List<Frontier> expected = new ArrayList<>(publishRun(north, 1, 3, Frontier.EMPTY));
+    expected.addAll(publishRun(south, 4, 2, expected.getLast()));
+    Frontier release = publishRelease(north, expected.getLast());
+
+    List<Frontier> tokens = publishRun(north, 2, 5, Frontier.EMPTY);
+
+    assertThat(tokens.subList(0, 4)).isEqualTo(expected.subList(1, 5));
+    assertThat(north.getNode().compareTokens(release, tokens.getLast()))
+        .as("the order of the release and the new message of the run")
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  @Test
+  void firstCopyIsFoundOnDiskAfterARestart() {
+    List<Frontier> expected = publishRun(north, 1, 1, Frontier.EMPTY);
+    scenario.startTraffic(List.of(north, south), 500);
+    scenario.runFor(5 * SECOND);
+    scenario.stopTraffic();
+    south.kill();
+    south.start();
+    scenario.runFor(5 * SECOND);
+
+    assertThat(publishRun(south, 1, 1, Frontier.EMPTY)).isEqualTo(expected);
+  }
+
+  @Test
+  void concurrentResendsEachFindTheirFirstCopy() {
+    int messageCount = 20;
+    List<Frontier> expected = new ArrayList<>();
+    for (int sequence = 1; sequence <= messageCount; sequence++) {
+      expected.addAll(publishRun(north, sequence, 1, Frontier.EMPTY));
+    }
+    List<TokenCollector> collectors = new ArrayList<>();
+    for (int sequence = 1; sequence <= messageCount; sequence++) {
+      collectors.add(startRun(north, PRODUCER, sequence, 1, Frontier.EMPTY));
+      scenario.runFor(EventQueue.MILLISECOND);
+    }
+
+    assertThat(collectors.stream().flatMap(collector -> awaitTokens(collector).stream()))
+        .containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void heldResendHasTheTokenOfItsDeliveredCopy() {
+    List<Frontier> expected = publishRun(north, 1, 2, Frontier.EMPTY);
+    splitSites();
+    Frontier unreachable = publishRelease(south, Frontier.EMPTY);
+
+    assertThat(publishRun(north, 1, 3, unreachable))
+        .hasSize(3)
+        .startsWith(expected.toArray(Frontier[]::new));
+  }
+
+  @Test
+  void outcomeDoesNotWaitForAStalledRead() {
+    List<Frontier> first = publishRun(north, 1, 1, Frontier.EMPTY);
+    north.delayNextRead(60 * SECOND);
+
+    assertThat(publishRun(north, 1, 1, Frontier.EMPTY)).hasSize(1).isNotEqualTo(first);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "trace-2", message = "the order of the resend and its successor")
+  void resendOfAHeldMessagePrecedesTheSuccessorOfItsFirstCopy() {
+    Runnable heal = splitSites();
+    Frontier unreachable = publishRelease(south, Frontier.EMPTY);
+    Frontier successor = publishRun(north, 1, 2, unreachable).getLast();
+    Frontier resend = publishRun(north, 1, 2, unreachable).getFirst();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(north.getNode().compareTokens(resend, successor))
+        .as("the order of the resend and its successor")
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  private Runnable splitSites() {
+    scenario.runFor(SECOND);
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(2 * SECOND);
+    return heal;
+  }
+
+  private Frontier publishRelease(SimulatedServer server, Frontier token) {
+    return awaitTokens(startRun(server, OTHER_PRODUCER, 1, 1, token)).getFirst();
+  }
+
+  private List<Frontier> publishRun(
+      SimulatedServer server, long firstSequence, int count, Frontier token) {
+    return awaitTokens(startRun(server, PRODUCER, firstSequence, count, token));
+  }
+
+  private TokenCollector startRun(
+      SimulatedServer server, ProducerId producer, long firstSequence, int count, Frontier token) {
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    LongStream.range(firstSequence, firstSequence + count)
+        .forEach(
+            sequence -> builder.add("track/7", List.of(), Long.toString(sequence).getBytes(UTF_8)));
+    SharedBuffer block = builder.build();
+    TokenCollector collector = new TokenCollector();
+    Objects.requireNonNull(server.getProcess())
+        .execute(
+            () -> {
+              Publisher publisher = server.getNode().openPublisher(producer, collector);
+              if (named) {
+                publisher.publishNamed(
+                    MessageDigests.computeRuns(producer, firstSequence, block),
+                    SendHistory.SENT,
+                    token,
+                    block);
+              } else {
+                publisher.publish(firstSequence, count, token, block);
+              }
+            });
+    return collector;
+  }
+
+  private List<Frontier> awaitTokens(TokenCollector collector) {
+    simulation.waitUntil("the run is stored", 10 * SECOND, () -> !collector.tokens.isEmpty());
+    return collector.tokens;
+  }
+}
