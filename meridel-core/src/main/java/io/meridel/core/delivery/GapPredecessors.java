@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  * frontier names that dependency, so tokens would compare as concurrent without it.
  *
  * <p>The stream's sequencer and custodians publish that message's token when they deliver it, so
- * that all servers compare alike. The sequencer opens no such stream if it has that message.
+ * that all servers compare alike. The sequencer opens no such stream if it has that message. If a
+ * stable stream has no record, a comparison finds the message in this server's journal.
  */
 public final class GapPredecessors {
+  /** {@code appliedAt} is the time of the delivery, or of its recovery. */
+  private record DeliveredGap(ControlRecord.GapStart start, long appliedAt) {}
+
   private final Context context;
   private final StreamTable streams;
   private final Consumer<ControlRecord> controlPublisher;
@@ -35,8 +39,11 @@ public final class GapPredecessors {
   /** For a producer's high half, the number that each stream waits for. */
   private final Map<Long, Map<Long, Long>> awaitedNumbers = new HashMap<>();
 
-  /** When this server delivered the first batch of each stream whose record may still come. */
-  private final Map<Long, Long> deliveredAtMicros = new LinkedHashMap<>();
+  /** The delivered streams that are not in {@link #tokensByStream}. */
+  private final Map<Long, DeliveredGap> unrecordedGaps = new HashMap<>();
+
+  private @Nullable GapSearch search;
+  private long searchedAt;
 
   public GapPredecessors(
       Context context, StreamTable streams, Consumer<ControlRecord> controlPublisher) {
@@ -48,7 +55,10 @@ public final class GapPredecessors {
   /** Applies a delivered record. Records of other kinds have no effect. */
   public void apply(ControlRecord record) {
     if (record instanceof ControlRecord.GapPredecessor(long stream, Frontier token)) {
-      tokensByStream.merge(stream, token, Frontier::join);
+      addToken(stream, token);
+    } else if (record instanceof ControlRecord.GapStart start
+        && !tokensByStream.containsKey(start.stream())) {
+      unrecordedGaps.putIfAbsent(start.stream(), new DeliveredGap(start, context.getNow()));
     }
   }
 
@@ -72,7 +82,13 @@ public final class GapPredecessors {
     if (streams.implies(first, second, tokensByStream)) {
       return CausalOrder.AFTER;
     }
-    return followsOpenGap(first.join(second)) ? null : order;
+    List<Long> openGaps = listOpenGaps(first.join(second));
+    if (openGaps.isEmpty()) {
+      return order;
+    }
+    return openGaps.stream().noneMatch(this::isRecordDue) && continueSearch()
+        ? compare(first, second)
+        : null;
   }
 
   void onBlocked(BatchHeader header) {
@@ -95,8 +111,6 @@ public final class GapPredecessors {
 
   void onDelivered(BatchHeader header) {
     if (startsAfterGap(header)) {
-      deliveredAtMicros.entrySet().removeIf(entry -> !isRecordDue(entry));
-      deliveredAtMicros.put(header.stream(), context.getNow());
       ProducerId producer = header.runs().getFirst().producer();
       if (awaitedNumbers.getOrDefault(producer.high(), Map.of()).containsKey(header.stream())) {
         // The predecessor is declared lost, or came with a baseline.
@@ -135,29 +149,56 @@ public final class GapPredecessors {
         });
   }
 
-  private boolean followsOpenGap(Frontier token) {
-    Frontier past = streams.expand(token);
-    return Stream.concat(
+  /** Returns the streams in the past of {@code token} that start after a gap and have no record. */
+  private List<Long> listOpenGaps(Frontier token) {
+    Map<Long, Long> starts = new HashMap<>();
+    Stream.concat(
             streams.getUndelivered().stream()
                 .filter(
                     stream ->
                         stream.isSideStream()
                             && Stripes.decodeIndex(stream.getId()) == Stripes.SINGLE_PRODUCER_INDEX
-                            && stream.getDeliveryAppended() == 0),
-            deliveredAtMicros.entrySet().stream()
-                .filter(this::isRecordDue)
-                .map(entry -> streams.get(entry.getKey())))
-        .map(StreamState::getId)
-        .anyMatch(stream -> !tokensByStream.containsKey(stream) && past.get(stream) > 0);
+                            && stream.getDeliveryAppended() == 0)
+                .map(StreamState::getId),
+            unrecordedGaps.keySet().stream())
+        .filter(stream -> !tokensByStream.containsKey(stream))
+        .forEach(stream -> starts.put(stream, 1L));
+    Frontier past = streams.expandUpTo(token, Frontier.copyOf(starts), tokensByStream);
+    return starts.keySet().stream().filter(stream -> past.get(stream) > 0).toList();
   }
 
   /**
    * The publishers can get the predecessor much later than this server. Once they have delivered
-   * the stream, only their crash or an earlier version leaves it without a record.
+   * the stream, its record is lost by their crash, or is behind their backlog.
    */
-  private boolean isRecordDue(Map.Entry<Long, Long> delivery) {
-    return !tokensByStream.containsKey(delivery.getKey())
-        && (streams.get(delivery.getKey()).getStable() == 0
-            || context.getAge(delivery.getValue()) <= Timing.REQUEST_TIMEOUT_MICROS);
+  private boolean isRecordDue(long stream) {
+    DeliveredGap gap = unrecordedGaps.get(stream);
+    return gap == null
+        || streams.get(stream).getStable() == 0
+        || context.getAge(gap.appliedAt()) <= Timing.REQUEST_TIMEOUT_MICROS;
+  }
+
+  /** Returns whether the search has ended. It runs one step in a cycle, for all comparisons. */
+  private boolean continueSearch() {
+    if (search == null) {
+      List<ControlRecord.GapStart> starts =
+          unrecordedGaps.values().stream()
+              .map(DeliveredGap::start)
+              .filter(start -> !isRecordDue(start.stream()))
+              .toList();
+      search = new GapSearch(context.getLog(), streams, starts, this::addToken);
+    } else if (searchedAt == context.getNow()) {
+      return false;
+    }
+    searchedAt = context.getNow();
+    if (search.runStep()) {
+      search = null;
+    }
+    return search == null;
+  }
+
+  private void addToken(long stream, Frontier token) {
+    tokensByStream.merge(stream, token, Frontier::join);
+    unrecordedGaps.remove(stream);
   }
 }

@@ -230,8 +230,13 @@ public final class StreamTable {
    * to an entry of {@code target}. It costs as much as one call of {@link #implies}.
    */
   public Frontier expandUpTo(Frontier closed, Frontier target) {
+    return expandUpTo(closed, target, Map.of());
+  }
+
+  /** Does the same if each stream of {@code gapTokens} also starts after its token there. */
+  public Frontier expandUpTo(Frontier closed, Frontier target, Map<Long, Frontier> gapTokens) {
     Frontier uncovered = target.subtract(closed);
-    return uncovered.isEmpty() ? closed : closed.join(findImplied(closed, uncovered, Map.of()));
+    return uncovered.isEmpty() ? closed : closed.join(findImplied(closed, uncovered, gapTokens));
   }
 
   /** Returns whether this server knows all entries that {@code closed} implies. */

@@ -10,6 +10,7 @@ import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.retained.StateScan;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.CausalOrder;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
@@ -335,6 +336,76 @@ class NamedProducerScenarioTest {
         () -> north.getNode().compareTokens(hold, release) == CausalOrder.BEFORE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparisonAfterARestartWaitsForALateGapRecord(boolean writesCheckpoint) {
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier release = publishNew(south, 2, "release").getToken();
+    dropTransfersOfFirstSite(simulation.getSite(2));
+    heal.run();
+    simulation.waitUntil(
+        "the release is delivered", 20 * SECOND, () -> north.getNode().hasDelivered(release));
+    if (writesCheckpoint) {
+      restartFromCheckpoint(north);
+    } else {
+      north.kill();
+      north.start();
+    }
+    scenario.runFor(10 * SECOND);
+
+    assertThat(north.getNode().compareTokens(hold, release)).isNull();
+  }
+
+  /** To the first site, a record that is behind a backlog looks like one that a crash has lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stableGapWithoutItsRecordComparesInCausalOrder(boolean restarts) {
+    Runnable heal = splitSites();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    Frontier concurrent = publishUndigested(north, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    Frontier release = publishNew(south, 2, "release").getToken();
+    dropGapRecordsAtFirstSite();
+    heal.run();
+    simulation.waitUntil(
+        "the release is stable", 30 * SECOND, () -> north.getNode().isStable(release));
+    if (restarts) {
+      restartFromCheckpoint(north);
+    }
+    scenario.runFor(10 * SECOND);
+
+    assertThat(north.getNode().compareTokens(hold, release)).isEqualTo(CausalOrder.BEFORE);
+    assertThat(north.getNode().compareTokens(concurrent, release))
+        .isEqualTo(CausalOrder.CONCURRENT);
+  }
+
+  /** The first site has the record of the second gap, whose token leads to the first gap. */
+  @Test
+  void comparisonWaitsForAGapBehindAnotherGapRecord() {
+    Runnable heal = splitSites();
+    Frontier secondHold = publishNew(north, 3, "second hold").getToken();
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    publishNew(south, 2, "release");
+    dropTransfersOfFirstSite(simulation.getSite(2));
+    heal.run();
+    simulation.waitUntil(
+        "the second hold is delivered",
+        20 * SECOND,
+        () -> north.getNode().hasDelivered(secondHold));
+    scenario.runFor(10 * SECOND);
+
+    assertThat(north.getNode().compareTokens(hold, secondHold)).isNull();
+  }
+
+  private void dropGapRecordsAtFirstSite() {
+    scenario.network.dropFrames(
+        (receiver, frame) ->
+            simulation.getSite(1).contains(receiver)
+                && frame instanceof ReplicationFrame.Transfer transfer
+                && transfer.batch().header().controlRecords().stream()
+                    .anyMatch(ControlRecord.GapPredecessor.class::isInstance));
+  }
+
   /** The hold reaches the release's sequencer and custodians before the release does. */
   @Test
   void gapThatClosesBeforeItsStreamOpensComparesInCausalOrder() {
@@ -421,6 +492,24 @@ class NamedProducerScenarioTest {
     assertThat(north.getNode().compareTokens(hold, release))
         .as("the order of the first copy and the successor")
         .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  /** No answer is right for both uses of the token: as the hold, and as a cursor after it. */
+  @Test
+  void tokenOfAFirstCopyCoversAMessageThatTheSuccessorOfItsResendDoesNotFollow() {
+    Runnable heal = splitSites();
+    Frontier concurrent = publishUndigested(north, ProducerId.hashName("crew"), 1, Frontier.EMPTY);
+    Frontier hold = publishNew(north, 1, "hold").getToken();
+    publish(south, 1, SendHistory.SENT, Frontier.EMPTY, "hold");
+    Frontier release = publishNew(south, 2, "release").getToken();
+    assertThat(south.getNode().hasDelivered(release)).isTrue();
+    assertThat(south.getNode().hasDelivered(concurrent)).isFalse();
+    heal.run();
+    assertDeliveredCount(3);
+
+    assertThat(north.getNode().compareTokens(concurrent, hold)).isEqualTo(CausalOrder.BEFORE);
+    assertThat(north.getNode().compareTokens(concurrent, release))
+        .isEqualTo(CausalOrder.CONCURRENT);
   }
 
   @Test

@@ -128,6 +128,25 @@ class ResendTokenScenarioTest {
         .isEqualTo(CausalOrder.BEFORE);
   }
 
+  @Test
+  @ExpectedFailure(bug = "ordering-3", message = "the order of the hold and the release")
+  void messageFollowsTheDeliveriesOfAServerThatFailedInASplit() {
+    Runnable heal = splitSites();
+    SimulatedClient client = simulation.addClient(north);
+    Frontier hold = publishRun(north, 1, 1, Frontier.EMPTY).getFirst();
+    north.kill();
+    SentMessage release = client.publish();
+    client.moveTo(south);
+    simulation.waitUntil("the release is stored", 10 * SECOND, release::isStored);
+    north.start();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(south.getNode().compareTokens(hold, release.getToken()))
+        .as("the order of the hold and the release")
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
   private Runnable splitSites() {
     scenario.runFor(SECOND);
     Runnable heal = scenario.isolate(simulation.getSite(1));
