@@ -17,10 +17,12 @@ On real processes (2 sites of 2 servers), each outcome that differed from the de
 | The same; 100 clients, 10,000 msg/s | 7,174 | 0 |
 | SIGKILL of each client's server in turn; 20 clients, 2,000 msg/s | 84 | 0 |
 
+A second run of the first row, on an overloaded machine, had no `AFTER` either, but 231 of 48,190 outcomes were `CONCURRENT`. That is the symptom of the concurrent copies of ordering-3; the cause was not traced.
+
 **Still open.** The outcome has the resend's position in these cases.
 
 - The first copy is trimmed or came with a baseline. Its position is then recorded nowhere, and a record for each message would outgrow any budget.
-- The search takes over 1 s, in sum for consecutive resends. The journal has no index by producer, and without a limit the resend of an old outbox would read the whole log.
+- The search takes over 1 s, in sum for consecutive resends. The journal has no index by producer, and without a limit the resend of an old outbox would read the whole log. Behind 1.6 million messages and after a restart, 5,000 pipelined resends all got their first tokens in 0.6 s. Of 300 that each waited for the previous outcome, 4 did.
 - The first copy is held itself. No journal record has it, and only the producer's own later messages can be between the copies, unless it has passed on an earlier outcome's token.
 - The client is of 0.2.0 or older, and has no frame for the first copy.
 
