@@ -6,6 +6,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.retention.BaselineCoverage;
 import io.meridel.core.retention.Budget;
+import io.meridel.core.retention.SpaceLedger;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stability.StableFrontier;
@@ -45,6 +46,7 @@ public final class Baselines implements BaselineCoverage {
   private final StreamTable streams;
   private final Journal journal;
   private final Budget budget;
+  private final SpaceLedger ledger;
   private final StableFrontier stable;
   private final Supplier<NodeSnapshot> snapshotSupplier;
   private final Context context;
@@ -59,6 +61,7 @@ public final class Baselines implements BaselineCoverage {
   private Frontier captured = Frontier.EMPTY;
   private long capturedAt;
   private long capturedPosition;
+  private long capturedBatchBytes;
   private boolean requested;
   private boolean retainedIdsOutdated = true;
   private boolean busy;
@@ -69,12 +72,14 @@ public final class Baselines implements BaselineCoverage {
       StreamTable streams,
       Journal journal,
       Budget budget,
+      SpaceLedger ledger,
       StableFrontier stable,
       Supplier<NodeSnapshot> snapshotSupplier) {
     this.context = context;
     this.streams = streams;
     this.journal = journal;
     this.budget = budget;
+    this.ledger = ledger;
     this.stable = stable;
     this.snapshotSupplier = snapshotSupplier;
     this.log = context.getLog();
@@ -223,6 +228,7 @@ public final class Baselines implements BaselineCoverage {
     captured = snapshot.position().delivered();
     capturedAt = context.getNow();
     capturedPosition = log.getAppendedPosition();
+    capturedBatchBytes = ledger.getDeliveredBatchBytes();
     byte[] state = NodeSnapshot.CODEC.encode(snapshot);
     checkpointBytes = state.length;
     log.writeCheckpoint(
@@ -262,10 +268,15 @@ public final class Baselines implements BaselineCoverage {
 
   /**
    * Each checkpoint extends the open segment's index, so a trickle of appends does not justify one.
+   * The delivery of held batches appends little, and only a checkpoint releases their custody.
    */
   private boolean isWorthCapturing() {
+    long byteCount =
+        Math.max(
+            log.getAppendedPosition() - capturedPosition,
+            ledger.getDeliveredBatchBytes() - capturedBatchBytes);
     return !captured.equals(journal.getHead().delivered())
-        && log.getAppendedPosition() - capturedPosition > budget.getMaxPendingBytes() / 8;
+        && byteCount > budget.getMaxPendingBytes() / 8;
   }
 
   private void promoteStableCandidate() {

@@ -75,6 +75,9 @@ public final class DurablePins implements HistoryPins {
   private long limitsCheckedAtMicros;
   private long dueIndex;
 
+  /** Taken when more than the scan's distance was found pinned after {@code dueIndex}. */
+  private @Nullable Sample excessSample;
+
   /** No scan has passed this journal index. */
   private long scanLimitIndex;
 
@@ -350,7 +353,7 @@ public final class DurablePins implements HistoryPins {
   /**
    * Opens a reader that falls back on the spill files. {@code journalOpener} opens a plain
    * subscription after a cursor. {@code redirect} gets the reader's cursor if later messages are
-   * missing here, and returns whether it has sent the client elsewhere.
+   * missing here, and returns whether the client is sent elsewhere or has another error.
    */
   public Subscription openReader(
       String name,
@@ -407,6 +410,7 @@ public final class DurablePins implements HistoryPins {
       checkLimits(limitListener);
     }
     countSpilledBytes(limitListener);
+    limitPinnedDistance();
     long endIndex = filteredCopies.hasOnlySessionPins() ? findSessionDueIndex() : dueIndex;
     scanLimitIndex = Math.max(scanLimitIndex, endIndex);
     scanner.startJob(isScanPaused() ? 0 : endIndex);
@@ -476,17 +480,41 @@ public final class DurablePins implements HistoryPins {
     scanner.markChanged(member);
   }
 
+  private long getScanDistanceBytes() {
+    return Math.min(MAX_SCAN_DISTANCE_BYTES, context.getLog().getBudgetBytes() / 8);
+  }
+
+  /**
+   * The samples measure appends. They miss held batches, which are delivered long after that, and
+   * the unused part of a segment from a larger budget. The delay is that of {@link
+   * #findSessionDueIndex}.
+   */
+  private void limitPinnedDistance() {
+    if (getFilteredIndex() < dueIndex
+        || getFilteredIndex() >= unfilteredCursors.getLowestIndex()
+        || space.getBytesAfterPin() <= 2 * getScanDistanceBytes()) {
+      excessSample = null;
+    } else if (excessSample == null) {
+      excessSample =
+          new Sample(
+              context.getLog().getAppendedPosition(), journal.getDurableEnd(), context.getNow());
+    } else if (context.getAge(excessSample.takenAtMicros()) >= Timing.REFRESH_INTERVAL_MICROS) {
+      dueIndex = Math.max(dueIndex, excessSample.journalIndex());
+      excessSample = null;
+    }
+  }
+
   /** Returns whether the log has grown enough for a new sample. */
   private boolean takeSample() {
     long position = context.getLog().getAppendedPosition();
-    long distanceBytes = Math.min(MAX_SCAN_DISTANCE_BYTES, context.getLog().getBudgetBytes() / 8);
+    long distanceBytes = getScanDistanceBytes();
     if (!samples.isEmpty()
         && position - samples.getLast().logPosition() < distanceBytes / SAMPLES_PER_SCAN_DISTANCE) {
       return false;
     }
     samples.add(new Sample(position, journal.getDurableEnd(), context.getNow()));
     while (position - samples.getFirst().logPosition() > distanceBytes) {
-      dueIndex = samples.removeFirst().journalIndex();
+      dueIndex = Math.max(dueIndex, samples.removeFirst().journalIndex());
     }
     return true;
   }

@@ -5,6 +5,11 @@ public interface LogSpace {
   /** Returns the bytes that cannot be freed, for any reason. */
   long getPinnedBytes();
 
+  /**
+   * Returns the bytes that the lowest pin keeps: later deliveries, and the rest of their segments.
+   */
+  long getBytesAfterPin();
+
   /** Returns whether sends still fit. */
   boolean hasFreeSpace();
 

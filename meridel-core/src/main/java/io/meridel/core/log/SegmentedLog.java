@@ -372,8 +372,8 @@ public final class SegmentedLog implements Log {
     }
     budgetBytes = newBudgetBytes;
     allocator.setBudgetBytes(newBudgetBytes);
-    // A segment can be freed only after it is sealed.
-    if (tail.getActive().capacity > 2L * allocator.getSegmentBytes()) {
+    // A segment can be freed only after it is sealed. A large spare must not count as free space.
+    while (tail.getActive().capacity > 2L * allocator.getSegmentBytes()) {
       sealActiveSegment();
     }
     limitFreeFiles();

@@ -63,6 +63,7 @@ public final class RetentionAssembly {
             parts.streams,
             parts.journal,
             parts.budget,
+            parts.ledger,
             parts.stable,
             parts::captureSnapshot);
 
@@ -124,6 +125,11 @@ public final class RetentionAssembly {
           @Override
           public long getPinnedBytes() {
             return parts.budget.getPinnedBytes();
+          }
+
+          @Override
+          public long getBytesAfterPin() {
+            return parts.segments.getBytesAfterPin();
           }
 
           @Override

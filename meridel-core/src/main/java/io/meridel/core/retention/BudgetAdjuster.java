@@ -62,7 +62,7 @@ public final class BudgetAdjuster {
     if (currentBytes == targetBytes
         || context.getAge(steppedAt) < STEP_INTERVAL_MICROS
         || !ledger.hasCountedAllSegments()
-        || budget.getFreeBytes() < watermarks.getHeadroomBytes() / 3) {
+        || isWaitingForCleaning()) {
       return;
     }
     steppedAt = context.getNow();
@@ -73,5 +73,11 @@ public final class BudgetAdjuster {
     if (stepBytes >= budget.getUnitBytes() / 4) {
       log.setBudgetBytes(Math.max(targetBytes, currentBytes - stepBytes));
     }
+  }
+
+  /** Above the minimum of free bytes, the floor does not pass the end of a very large segment. */
+  private boolean isWaitingForCleaning() {
+    return budget.getFreeBytes()
+        < Math.min(watermarks.getHeadroomBytes() / 3, watermarks.getMinFreeBytes());
   }
 }

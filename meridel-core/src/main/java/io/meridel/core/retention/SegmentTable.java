@@ -60,6 +60,13 @@ public final class SegmentTable {
     return totals.getPinnedBytes() + indexBytes + pinnedOverheadBytes;
   }
 
+  /**
+   * Returns the bytes that a pin at the head would no longer pin, and those of blocked segments.
+   */
+  public long getBytesAfterPin() {
+    return totals.get(Need.SUBSCRIPTION) + pinnedOverheadBytes;
+  }
+
   /** Returns the lag of a subscriber at the history floor: batches and their delivery records. */
   public long getHistoryBytes() {
     return totals.getReadableBytes() + historyOverheadBytes;

@@ -145,6 +145,13 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     return deliveredBatchBytes + 2 * (log.getAppendedPosition() - appendedBatchBytes);
   }
 
+  /**
+   * Returns a counter that grows by each batch's size at its delivery, however long it was held.
+   */
+  public long getDeliveredBatchBytes() {
+    return deliveredBatchBytes;
+  }
+
   /** Moves the batches that prefixes have passed since the previous cycle, up to a bound. */
   public void runCycle() {
     streamChanges.drain(stream -> markOutdated(stream.getId()));

@@ -7,6 +7,7 @@ import io.meridel.core.NodeConfig;
 import io.meridel.core.admin.Administration;
 import io.meridel.core.admin.BudgetSetting;
 import io.meridel.core.admin.ConfigChange;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator lowers the budget of a running server. */
 class BudgetChangeScenarioTest {
@@ -69,6 +71,48 @@ class BudgetChangeScenarioTest {
     assertThat(server.getUsedBytes()).isLessThanOrEqualTo(64 * MIB);
     scenario.publishAndWait(scenario.simulation.addClient(server));
     scenario.finish();
+  }
+
+  /** The open segment and the spare together exceed the new budget. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void budgetFallsBesideAnAbsentFilteredSubscription(boolean changesFile) {
+    Settings settings = Settings.createUniform(1, 2).limitBudget(8192 * MIB);
+    // The simulator's continuous check of the files' size does not allow for the steps.
+    settings.trimsHistory = false;
+    Scenario scenario = new Scenario(settings, _ -> false);
+    List<SimulatedServer> servers = scenario.simulation.getServers();
+    DurableApp app =
+        new DurableApp(scenario.simulation, servers.getFirst(), "board", "track/release");
+    scenario.runFor(2 * SECOND);
+    SimulatedClient client = scenario.simulation.addClient(servers.getFirst());
+    client.observe(scenario.publishAndWait(client), Frontier.EMPTY);
+    SentMessage release = scenario.publishAndWait(client);
+    scenario.startTraffic(servers.getFirst(), 100, 1, 300_000);
+    scenario.runFor(SECOND);
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+
+    for (SimulatedServer server : servers) {
+      if (changesFile) {
+        settings.budgetBytes = 64 * MIB;
+        server.kill();
+        server.start();
+      } else {
+        changeBudget(server, 64 * MIB);
+      }
+    }
+
+    scenario.simulation.waitUntil(
+        "each server is within its budget and accepts sends",
+        30 * SECOND,
+        () ->
+            servers.stream()
+                .allMatch(
+                    server ->
+                        server.getUsedBytes() <= 64 * MIB && server.getStatus().acceptingSends()));
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(app.received).isEqualTo(DurableApp.listIds(List.of(release)));
   }
 
   @Test

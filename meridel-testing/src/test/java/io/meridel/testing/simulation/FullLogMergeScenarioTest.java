@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Side streams and backlog on their way through logs that have little or no room. */
 class FullLogMergeScenarioTest {
@@ -170,6 +172,43 @@ class FullLogMergeScenarioTest {
     assertThat(getJournalEnd(full) - previousEnd).isLessThan(20);
     durable.deleteEverywhere();
     scenario.finish();
+  }
+
+  /** No traffic follows the heal, and the delivery of held batches hardly extends the log. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void logThatHeldMessagesHaveFilledAcceptsSendsAfterTheHeal(
+      boolean hasFilteredCopy, boolean restarts) {
+    Scenario scenario = new Scenario(Settings.createUniform(2, 2).limitBudget(8 * BUDGET_BYTES));
+    Simulation simulation = scenario.simulation;
+    SimulatedServer server = scenario.getServer("site1-1");
+    if (hasFilteredCopy) {
+      new DurableApp(simulation, server, "board", "none/#");
+    }
+    scenario.runFor(2 * SECOND);
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    scenario.runFor(2 * SECOND);
+    SentMessage cause =
+        scenario.publishAndWait(simulation.addClient(scenario.getServer("site2-1")));
+    SimulatedClient client = scenario.startTraffic(server, 50, 1, 60_000);
+    client.observe(cause, cause.getToken());
+    simulation.waitUntil(
+        "the log is full", 20 * SECOND, () -> !server.getStatus().acceptingSends());
+    scenario.stopTraffic();
+    scenario.runFor(2 * SECOND);
+    if (restarts) {
+      // The start writes a checkpoint that follows all held batches.
+      simulation.getSite(1).forEach(SimulatedServer::kill);
+      simulation.getSite(1).forEach(SimulatedServer::start);
+      scenario.runFor(5 * SECOND);
+    }
+
+    heal.run();
+
+    simulation.waitUntil(
+        "every server accepts sends",
+        20 * SECOND,
+        () -> simulation.getServers().stream().allMatch(any -> any.getStatus().acceptingSends()));
   }
 
   /** The gateway receives only the start of the backlog. */
