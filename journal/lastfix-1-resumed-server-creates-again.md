@@ -1,16 +1,21 @@
-# lastfix-1: A server that had just resumed created a durable name again (partly fixed)
+# lastfix-1, lastfix-3: A server that had just resumed used its stale list of durable subscriptions
 
 **Found by** an independent tester of the last fixes, a model.
 
-**How it showed.** An app created a subscription at `latest` while another server was paused, and restarted at that server as soon as it resumed. It got its 100 acknowledged messages again and 1,000 older ones, there and at its next attachment elsewhere, in 4 of 4 rounds.
+**How it showed.** An app created a subscription at `latest` while another server was paused, and restarted at that server as soon as it resumed. It got its 100 acknowledged messages again and 1,000 older ones, there and at its next attachment elsewhere (lastfix-1).
+If the name was deleted and created again during the pause, the app attached to the deleted subscription and ended with `NOT_FOUND` (lastfix-3). A deletion there did not find a new name.
 
-**Cause.** The resumed server had not delivered the creation's record, and its stale start moved every copy back.
+**Cause.** A creation and a deletion wait only for the members of the view. A paused server leaves the view but stays ready, so it answered before it had delivered their records.
 
-**Fix.** That of [creationfix-1](creationfix-1-abandoned-creation-rewinds.md): the new start is unconfirmed while the server catches up, and yields to the existing one. No copy moved back in 8 rounds within one site. With the paused server in a second site, all still did in 1 of 4 rounds, which 0.2.0 did not do. That is a cost of the fix of backlogfix-4, which was a silent loss.
+**First attempt.** With the fix of [creationfix-1](creationfix-1-abandoned-creation-rewinds.md), the stale start yields to the existing one if that arrives in time. A server that stayed alone for 0.5 s, or behind for 3 s, still confirmed its own.
 
-**Still open.** In one of those rounds the attachment at the resumed server repeated the 100 messages, as every round does in 0.2.0. We did not trace it. By the code, such a server can lack a link to the other copies, as in [K18](K18-repeats-after-move.md).
-One that stays alone for half a second, or behind for 3 s, still confirms its own start, like a side of a split. The tester also saw such a server attach to a copy whose deletion it had not delivered, and end with `NOT_FOUND` (lastfix-3). No fix was tried for these.
+**Fix.** After a pause, a server refuses first attachments and deletions with `UNAVAILABLE`, as after a start, until a `ComponentBarrier` for its previous view has passed (`PauseCatchUp`). The barrier counts once that view is back, or the links have had 3 s to return.
+`PauseBarrier` was rejected without a trial: it asks one server of each site, which can have been paused too, and gives up after 10 s. A client that reconnects names its subscription and cursor, and is accepted as before.
 
-**Cost.** That of creationfix-1.
+On real processes, 11 of 16 rounds failed without the fix and none with it. They paused one server of a second site, a whole site behind a narrow link, and two servers of one site twice in a row.
 
-**Test.** The two `DurableStartScenarioTest.serverThatHasJustResumed*` are expected to fail. That of lastfix-1 delays the server's links, since a pause alone passes in the simulator.
+**Limits.** A server whose links stay down for 3 s is a side of a split, as in [K18](K18-repeats-after-move.md), and so is one whose monotonic clock omits the pause. A full server does not wait, since only its apps can free its log.
+
+**Cost.** After a pause of over 0.4 s, these requests wait for about 0.6 s, for 3.5 s if a member is gone, and for the whole backlog: 17 s for 70 MiB at 40 Mbit/s. A subscriber tries its other servers meanwhile, and a deletion fails.
+
+**Test.** `DurableStartScenarioTest.serverThatHasJustResumed*`, whose five cases fail without the fix. They repeat a refused request, as the client does. Their first versions did not, and one kept the links cut until it had an answer, which is K18.

@@ -32,6 +32,14 @@ final class DurableErrors {
             + " bytes, and are no longer kept; delete it to use the name again");
   }
 
+  static AdminException createCatchingUpError(String name) {
+    return new AdminException(
+        ErrorCode.UNAVAILABLE,
+        "this server is catching up, and cannot tell yet whether "
+            + formatPinName(name)
+            + " exists");
+  }
+
   static AdminException createDeletedError(String name) {
     return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted");
   }

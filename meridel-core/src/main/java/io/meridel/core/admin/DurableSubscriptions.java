@@ -2,6 +2,7 @@ package io.meridel.core.admin;
 
 import static io.meridel.core.admin.DurableErrors.checkLimit;
 import static io.meridel.core.admin.DurableErrors.checkOwner;
+import static io.meridel.core.admin.DurableErrors.createCatchingUpError;
 import static io.meridel.core.admin.DurableErrors.createDeletedError;
 import static io.meridel.core.admin.DurableErrors.createEarlierStartError;
 import static io.meridel.core.admin.DurableErrors.createLimitError;
@@ -18,6 +19,7 @@ import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.DurableRanges;
 import io.meridel.core.durable.FilterQuota;
 import io.meridel.core.durable.LogSpace;
+import io.meridel.core.durable.SessionPins;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.durable.Tombstones;
 import io.meridel.core.journal.Journal;
@@ -206,6 +208,7 @@ public final class DurableSubscriptions {
   private final DurablePins pins;
   private final LogSpace space;
   private final Peers peers;
+  private final PauseCatchUp pauseCatchUp;
   private final SharedCopies shared = new SharedCopies();
   private final Tombstones tombstones = new Tombstones();
   private final DurableLimits limits = new DurableLimits();
@@ -254,7 +257,8 @@ public final class DurableSubscriptions {
       SyncQueue syncQueue,
       DurablePins pins,
       LogSpace space,
-      Peers peers) {
+      Peers peers,
+      PauseCatchUp pauseCatchUp) {
     this.context = context;
     this.roster = roster;
     this.journal = locator.journal();
@@ -263,6 +267,7 @@ public final class DurableSubscriptions {
     this.pins = pins;
     this.space = space;
     this.peers = peers;
+    this.pauseCatchUp = pauseCatchUp;
     this.ranges = new DurableRanges(streams);
     this.starts = new CopyStarts(ranges, shared);
     this.replicator = new CopyReplicator(context, roster, pins, shared, ranges, peers);
@@ -275,6 +280,9 @@ public final class DurableSubscriptions {
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
   public Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
+    if (request.resumption() == null) {
+      checkCaughtUpAfterPause(name);
+    }
     List<DurableCopy> known = listKnownCopies(name, caller, request.getIdentity());
     boolean hasCursor = request.start() instanceof Subscription.Start.After;
     if (known.isEmpty() || !hasCursor) {
@@ -355,10 +363,24 @@ public final class DurableSubscriptions {
     return Ids.hashName(String.join("\0", filters));
   }
 
-  /** See {@link DurablePins#openReader}. */
+  /**
+   * See {@link DurablePins#openReader}. A deletion or a limit frees the messages of the attachment
+   * that it ends. Its reader then reports no trimmed cursor, which could overtake the cause.
+   */
   public Subscription openReader(
       String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
-    return pins.openReader(name, cursor, journalOpener, position -> redirectClient(name, position));
+    if (SessionPins.isPinName(name)) {
+      return pins.openReader(name, cursor, journalOpener, _ -> false);
+    }
+    Attached attached = attachmentsByName.get(name);
+    return pins.openReader(
+        name,
+        cursor,
+        journalOpener,
+        position ->
+            attached == null
+                || !isAttached(name, attached.attachment())
+                || redirectClient(name, position));
   }
 
   public void detach(String name, Attachment attachment) {
@@ -435,6 +457,14 @@ public final class DurableSubscriptions {
    */
   public boolean canAcknowledge(Frontier cursor) {
     return streams.covers(StreamState::getKnown, cursor);
+  }
+
+  /**
+   * Returns whether requests that name no identity are refused after a pause. A full server accepts
+   * them, since it delivers nothing until an app acknowledges or a subscription is deleted.
+   */
+  public boolean isCatchingUpAfterPause() {
+    return pauseCatchUp.isPending() && space.hasFreeSpace();
   }
 
   /** Returns the identity that a deletion names. */
@@ -755,6 +785,7 @@ public final class DurableSubscriptions {
   }
 
   void tick() {
+    pauseCatchUp.tick();
     suspendRestoredCopies();
     reviveCopies();
     adoptFilters();
@@ -1471,11 +1502,14 @@ public final class DurableSubscriptions {
    */
   private void checkReady(String name) {
     if (!peers.isReady() && (space.hasFreeSpace() || !confirmedNames.contains(name))) {
-      throw new AdminException(
-          ErrorCode.UNAVAILABLE,
-          "this server is catching up, and cannot tell yet whether "
-              + formatPinName(name)
-              + " exists");
+      throw createCatchingUpError(name);
+    }
+    checkCaughtUpAfterPause(name);
+  }
+
+  private void checkCaughtUpAfterPause(String name) {
+    if (isCatchingUpAfterPause()) {
+      throw createCatchingUpError(name);
     }
   }
 

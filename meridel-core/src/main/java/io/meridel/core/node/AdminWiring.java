@@ -11,6 +11,7 @@ import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.admin.LocalSettings;
 import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.LossResponder;
+import io.meridel.core.admin.PauseCatchUp;
 import io.meridel.core.admin.RemainderDeclaration;
 import io.meridel.core.admin.ReplicatedConfig;
 import io.meridel.core.admin.RetirementRisk;
@@ -42,7 +43,8 @@ record AdminWiring(
             parts.retention.pins,
             parts.retention.space,
             new AdminWiring(
-                parts.readiness, parts.links, parts.view, parts.publishing, parts.queries));
+                parts.readiness, parts.links, parts.view, parts.publishing, parts.queries),
+            new PauseCatchUp(parts.links, parts.view, parts.readiness, parts.barrier));
     Drain drain =
         new Drain(
             parts.context,

@@ -102,7 +102,9 @@ final class SimulatedDurable {
       request.run();
       return true;
     } catch (AdminException refusal) {
-      if (refusal.getCode() != ErrorCode.UNAVAILABLE || server.getStatus().ready()) {
+      boolean catchingUp =
+          !server.getStatus().ready() || getSubscriptions(server).isCatchingUpAfterPause();
+      if (refusal.getCode() != ErrorCode.UNAVAILABLE || !catchingUp) {
         throw refusal;
       }
       simulation.getCounters().increment("durable requests refused");

@@ -2,6 +2,7 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
 import static io.meridel.testing.simulation.DurableApp.listIds;
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,40 +107,74 @@ class DurableStartScenarioTest {
     assertThat(late.received).hasSize(1);
   }
 
-  @Test
-  @ExpectedFailure(bug = "lastfix-1", message = "messages after the acknowledgement")
-  void serverThatHasJustResumedRepeatsNoAcknowledgedMessage() {
+  /** With {@code startsAlone}, the pause begins before the server has joined the view again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatHasJustResumedRepeatsNoAcknowledgedMessage(boolean startsAlone) {
+    if (startsAlone) {
+      Runnable heal = scenario.isolate(List.of(first));
+      scenario.runFor(5 * SECOND);
+      heal.run();
+    }
     Runnable resume = first.pause();
     scenario.runFor(3 * SECOND);
     Frontier start = late.attach(AT_LATEST);
     publishMatch(second);
     late.acknowledge(late.read(start, Integer.MAX_VALUE));
-    // Its links return only after the attachment, which takes under a second.
-    Runnable heal = scenario.isolate(List.of(first));
+    // Its links return after 1 s, and a lone server confirms a start after 0.5 s.
+    simulation.schedule(SECOND, scenario.isolate(List.of(first)));
     resume.run();
-    Frontier repeatedStart = early.attach(AT_LATEST);
-    healSplit(heal);
+    Frontier repeatedStart = attachAfterPause(early, AT_LATEST);
+    scenario.runFor(10 * SECOND);
 
     early.read(repeatedStart, Integer.MAX_VALUE);
     assertThat(early.received).as("messages after the acknowledgement").isEmpty();
+    assertThat(early.error).isNull();
   }
 
-  @Test
-  @ExpectedFailure(bug = "lastfix-3", message = "the error of the successor's app")
-  void serverThatHasJustResumedAttachesToNoDeletedSubscription() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatHasJustResumedAttachesToNoDeletedSubscription(boolean hasOwnCursor) {
     early.acknowledge(early.attach(AT_LATEST));
     scenario.runFor(2 * SECOND);
     Runnable resume = first.pause();
     scenario.runFor(3 * SECOND);
     getSubscriptions(second).delete(NAME, SimulatedDurable.CALLER, () -> {});
     scenario.runFor(3 * SECOND);
-    late.acknowledge(late.attach(AT_LATEST));
+    Frontier start = late.attach(AT_LATEST);
+    late.acknowledge(start);
     resume.run();
     DurableApp restarted = createApp(first);
-    restarted.attach(AT_LATEST);
+    attachAfterPause(
+        restarted,
+        hasOwnCursor
+            ? new DurableSubscriptions.Request(
+                new Subscription.Start.After(start), AT_LATEST.filters(), false)
+            : AT_LATEST);
     scenario.runFor(10 * SECOND);
 
     assertThat(restarted.error).as("the error of the successor's app").isNull();
+  }
+
+  @Test
+  void serverThatHasJustResumedDoesNotReportANewNameAsMissing() {
+    Runnable resume = first.pause();
+    scenario.runFor(3 * SECOND);
+    late.attach(AT_LATEST);
+    resume.run();
+    scenario.runFor(MILLISECOND);
+
+    assertThatThrownBy(() -> getSubscriptions(first).findIdentity(NAME, SimulatedDurable.CALLER))
+        .hasMessageContaining("catching up");
+  }
+
+  @Test
+  void serverThatResumesInASplitCreatesASubscription() {
+    Runnable resume = first.pause();
+    splitSites();
+    resume.run();
+
+    assertThat(attachAfterPause(early, AT_LATEST)).isNotNull();
   }
 
   @Test
@@ -275,6 +310,20 @@ class DurableStartScenarioTest {
 
   private DurableApp createApp(SimulatedServer server) {
     return DurableApp.createDetached(simulation, server, NAME, DurableApp.SUBJECT);
+  }
+
+  /** Repeats the request after {@code UNAVAILABLE} for up to 5 s, as a client does. */
+  private Frontier attachAfterPause(DurableApp app, DurableSubscriptions.Request request) {
+    // A request reaches the node in a cycle, which first reads the clock.
+    scenario.runFor(MILLISECOND);
+    long deadlineMicros = simulation.getNowMicros() + 5 * SECOND;
+    Frontier start = app.attach(request);
+    while (app.error != null && app.error.getCode() == ErrorCode.UNAVAILABLE) {
+      assertThat(simulation.getNowMicros()).isLessThan(deadlineMicros);
+      scenario.runFor(10 * MILLISECOND);
+      start = app.attach(request);
+    }
+    return start;
   }
 
   private Runnable splitSites() {

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.testing.ExpectedFailure;
@@ -132,6 +133,30 @@ class SpillScenarioTest {
       assertThat(app.trimmed).as(app.name).isFalse();
       getSubscriptions().delete(app.name, SimulatedDurable.CALLER, () -> {});
     }
+  }
+
+  /** A client's connection can send an event of the reader before the cause of the end. */
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT_FOUND", "LIMIT_EXCEEDED"})
+  void readerOfAnEndedAttachmentReportsNoTrimmedCursor(ErrorCode cause) {
+    startCluster(1, 1, 3);
+    DurableApp app = createApp("absent", "track/release");
+    publishRelease(2000);
+    publishPastBudget(server);
+    Subscription reader =
+        server
+            .getNode()
+            .openPinnedSubscription(new Subscription.Start.After(app.attach()), false, app.name);
+
+    if (cause == ErrorCode.NOT_FOUND) {
+      getSubscriptions().delete(app.name, SimulatedDurable.CALLER, () -> {});
+    } else {
+      getSubscriptions().setLimit(app.name, 1, () -> {});
+    }
+    simulation.waitUntil("the attachment has ended", 5 * SECOND, () -> app.error != null);
+
+    assertThat(app.error.getCode()).isEqualTo(cause);
+    assertThat(reader.poll()).isNull();
   }
 
   @Test

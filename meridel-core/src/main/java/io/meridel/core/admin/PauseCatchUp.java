@@ -1,0 +1,75 @@
+package io.meridel.core.admin;
+
+import io.meridel.core.delivery.ComponentBarrier;
+import io.meridel.core.link.Links;
+import io.meridel.core.membership.Readiness;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.view.CurrentView;
+import java.util.List;
+
+/**
+ * Decides when a server has delivered what its view acknowledged during a pause of this process.
+ * The other members did not wait for it, and it stays ready although it lacks their records.
+ */
+public final class PauseCatchUp {
+  /** The ticks in which the links that a pause has failed return, unless they are cut. */
+  private static final long DISCOVERY_TICK_COUNT =
+      2 * Timing.DISCOVERY_TIMEOUT_MICROS / Links.TICK_INTERVAL;
+
+  private final Links links;
+  private final CurrentView view;
+  private final Readiness readiness;
+  private final ComponentBarrier barrier;
+
+  /** The last view with other servers before the pause. An earlier pause leaves a view of one. */
+  private List<Long> previousMembers = List.of();
+
+  private long tickCount;
+  private long resumedAtTick;
+  private boolean pending;
+  private boolean barrierRunning;
+
+  public PauseCatchUp(
+      Links links, CurrentView view, Readiness readiness, ComponentBarrier barrier) {
+    this.links = links;
+    this.view = view;
+    this.readiness = readiness;
+    this.barrier = barrier;
+  }
+
+  /** Also true for a request that precedes the first tick after the pause. */
+  boolean isPending() {
+    return pending || (links.hasRecentProcessPause() && !previousMembers.isEmpty());
+  }
+
+  void tick() {
+    tickCount++;
+    pending = isPending();
+    if (!pending) {
+      if (readiness.isReady() && view.getMembers().size() > 1) {
+        previousMembers = view.getMembers();
+      }
+    } else if (links.hasRecentProcessPause()) {
+      resumedAtTick = tickCount;
+    } else if (!barrierRunning && canOmitUnreachableServers(tickCount)) {
+      startBarrier();
+    }
+  }
+
+  private void startBarrier() {
+    long startTick = tickCount;
+    barrierRunning = true;
+    barrier.addForView(
+        previousMembers,
+        passed -> {
+          barrierRunning = false;
+          pending = !(passed && startTick > resumedAtTick && canOmitUnreachableServers(startTick));
+        });
+  }
+
+  /** A barrier asks only reachable servers, so it counts once the links have had time to return. */
+  private boolean canOmitUnreachableServers(long startTick) {
+    return startTick - resumedAtTick > DISCOVERY_TICK_COUNT
+        || previousMembers.stream().allMatch(view::contains);
+  }
+}
