@@ -207,6 +207,7 @@ record ConnectRequest(
             permissions,
             null,
             false,
+            false,
             flags,
             payload.willTopic(),
             payload.willProperties(),

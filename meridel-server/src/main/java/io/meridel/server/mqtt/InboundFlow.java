@@ -16,8 +16,10 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SendHistory;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedBlocks;
 import io.netty.channel.EventLoop;
@@ -80,7 +82,6 @@ final class InboundFlow implements PublishSession.Listener {
   private final ArrayDeque<InboundRun> publishedRuns = new ArrayDeque<>(1);
   private final OrderedActions unsentAcks = new OrderedActions();
   private @Nullable MessageId nextUnnamed;
-  private @Nullable MessageId lastNamed;
 
   /** The last name that the client has asked for, which no other client uses meanwhile. */
   private @Nullable ProducerId requestedName;
@@ -92,6 +93,10 @@ final class InboundFlow implements PublishSession.Listener {
 
   private @Nullable PublishSession publishSession;
   private @Nullable MessageId nextInPublishSession;
+
+  /** The highest number of the producer of {@code publishSession} that may be delivered already. */
+  private long maxRepeatedSequence;
+
   private Frontier acknowledgedToken = Frontier.EMPTY;
 
   /** The client's {@code after} tokens that {@code acknowledgedToken} does not yet imply. */
@@ -524,19 +529,10 @@ final class InboundFlow implements PublishSession.Listener {
       return id;
     }
     ProducerId producer = Objects.requireNonNull(message.producer()).bindToUser(login.getUser());
-    if (kind == Kind.NAMED
-        && lastNamed != null
-        && lastNamed.producer().equals(producer)
-        && message.sequence() > lastNamed.sequence() + 1) {
-      throw MqttException.fromRefusal(
-          RefusalReason.SEQUENCE_GAP,
-          "sequence " + message.sequence() + " follows " + lastNamed.sequence());
-    }
-    if (kind == Kind.NAMED && (lastNamed == null || !producer.equals(requestedName))) {
+    if (kind == Kind.NAMED && !producer.equals(requestedName)) {
       requestName(message.producer());
     }
-    lastNamed = new MessageId(producer, message.sequence());
-    return lastNamed;
+    return new MessageId(producer, message.sequence());
   }
 
   private void blockUntilRecorded(InboundRun run) {
@@ -617,6 +613,36 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   /**
+   * A digest covers the headers, which differ if only one of two transmissions has asked for
+   * Meridel's properties. A resend takes the headers of its delivered copy, and so its id.
+   */
+  private void findAlternateCopy(InboundRun run) {
+    run.blockCount++;
+    MessageId id = run.first;
+    SharedBuffer block = run.takeAlternateBlock();
+    List<ProducerRun> copy = MessageDigests.computeRuns(id.producer(), id.sequence(), block);
+    var _ =
+        services
+            .getLoop()
+            .call(
+                node ->
+                    new NameState(
+                        Objects.requireNonNullElse(
+                            node.findLastSequence(id.producer()), Long.MAX_VALUE),
+                        false,
+                        node.hasDeliveredRuns(copy)))
+            .thenAcceptAsync(
+                state -> {
+                  maxRepeatedSequence = state.lastSequence();
+                  if (state.copyDelivered() && run.first.equals(id)) {
+                    run.deliveredBlock = block;
+                  }
+                  unblock(run);
+                },
+                executor);
+  }
+
+  /**
    * Once a name is marked, only a receipt tells a resend from an equal new message. One write
    * covers {@code head} and the runs that continue its numbers.
    */
@@ -692,11 +718,17 @@ final class InboundFlow implements PublishSession.Listener {
         closePublishSession();
         publishSession = new PublishSession(services, executor, run.first.producer(), this);
         nextInPublishSession = run.first;
+        maxRepeatedSequence = Long.MAX_VALUE;
         if (run.kind == Kind.INFERRED && !run.marker) {
           verifyInferred(run);
           return;
         }
       }
+      if (run.alternateHeaders != null && run.first.sequence() <= maxRepeatedSequence) {
+        findAlternateCopy(run);
+        return;
+      }
+      run.alternateHeaders = null;
       if (recorder.isPersistent() && run.findUnrecordedReceipt() != null) {
         recordInferredRuns(run);
         return;
@@ -718,7 +750,7 @@ final class InboundFlow implements PublishSession.Listener {
             run.count,
             SendHistory.UNKNOWN,
             token,
-            run.getBlock());
+            Objects.requireNonNullElse(run.deliveredBlock, run.getBlock()));
       } else {
         publishSession.publish(login.getPermissions(), sequence, run.count, token, run.getBlock());
       }

@@ -77,6 +77,12 @@ final class InboundRun {
    */
   boolean hasQos2Successor;
 
+  /** See {@link Publication#alternateHeaders}. Null once it is used. */
+  byte @Nullable [] alternateHeaders;
+
+  /** The copy with the alternate headers that is delivered under {@code first}, if any. */
+  @Nullable SharedBuffer deliveredBlock;
+
   private @Nullable MessageBlockBuilder builder = new MessageBlockBuilder();
   private @Nullable SharedBuffer block;
 
@@ -123,6 +129,8 @@ final class InboundRun {
       own.receipt().id = id;
     }
     first = id;
+    alternateHeaders = null;
+    deliveredBlock = null;
   }
 
   boolean canGrow() {
@@ -141,6 +149,10 @@ final class InboundRun {
     Objects.requireNonNull(builder)
         .add(message.subject(), message.encodedHeaders(), message.payload());
     hasKnownPast = message.hasFirstToken();
+    byte[] alternate = message.alternateHeaders();
+    if (isNamed() && alternate != null && alternate.length <= MessageLimits.MAX_HEADERS_BYTES) {
+      alternateHeaders = alternate;
+    }
     count++;
   }
 
@@ -168,7 +180,8 @@ final class InboundRun {
   }
 
   int getBytes() {
-    return builder != null ? builder.size() : getBlock().size();
+    return (builder != null ? builder.size() : getBlock().size())
+        + (alternateHeaders == null ? 0 : alternateHeaders.length);
   }
 
   /** Ends the run and returns its messages. */
@@ -178,6 +191,17 @@ final class InboundRun {
       builder = null;
     }
     return block;
+  }
+
+  /** Returns the one message of a named run with {@code alternateHeaders}, and clears those. */
+  SharedBuffer takeAlternateBlock() {
+    byte[] headers = Objects.requireNonNull(alternateHeaders);
+    alternateHeaders = null;
+    MessageReader reader = MessageBlock.parse(getBlock()).createReader();
+    reader.advanceTo(0);
+    MessageBlockBuilder alternate = new MessageBlockBuilder();
+    alternate.add(reader.copySubject(), headers, reader.getPayloadView());
+    return alternate.build();
   }
 
   /** Returns the producer under which the one message of a named run is delivered. */

@@ -132,7 +132,8 @@ final class MqttSession
             new PacketProperties(subscribe.idAndPropertiesVariableHeader().properties());
         long clusterId = server.services.getConfig().clusterId();
         Subscription.Start from = properties.parseFrom(clusterId);
-        addDependencies(properties.parseAfter(clusterId, request.contractRequested()), from);
+        boolean strictTokens = publishRequests.updateStrictTokens(properties);
+        addDependencies(properties.parseAfter(clusterId, strictTokens), from);
         client.recordRequest();
         if (CursorPackets.isRequested(properties)) {
           reader.enableProgress();

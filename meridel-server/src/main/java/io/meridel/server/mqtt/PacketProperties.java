@@ -24,8 +24,8 @@ record PacketProperties(MqttProperties properties) {
   static final String PRODUCER = "producer";
   static final String SEQUENCE = "sequence";
 
-  /** The empty token, or the shape of a token whatever its checksum. */
-  private static final Pattern TOKEN_SHAPE = Pattern.compile("(m1[A-Za-z0-9_-]{16,})?");
+  /** The empty token, or the shape of a token whatever its checksum and surrounding whitespace. */
+  private static final Pattern TOKEN_SHAPE = Pattern.compile("(\\s*m1[A-Za-z0-9_-]{16,}\\s*)?");
 
   private static final Pattern POSITIVE_NUMBER = Pattern.compile("(?!0+$)[0-9]{1,18}");
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the named producer's sequence number, or 0
  * @param producerInferred whether {@code producer} and {@code sequence} may be the app's own,
  *     because the client has not otherwise asked for them. They then remain headers too.
+ * @param alternateHeaders the encoded headers that the packet has with the opposite {@code
+ *     producerInferred}, or null if it names no producer
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
 record Publication(
@@ -39,14 +41,20 @@ record Publication(
     boolean hasFirstToken,
     @Nullable ProducerId producer,
     long sequence,
-    boolean producerInferred) {
+    boolean producerInferred,
+    byte @Nullable [] alternateHeaders) {
 
-  /** Throws {@link MqttException} or {@link InvalidMessageException} if it cannot be accepted. */
+  /**
+   * Throws {@link MqttException} or {@link InvalidMessageException} if it cannot be accepted.
+   * {@code strictTokens} rejects malformed tokens, and unlike {@code contractRequested} changes no
+   * header.
+   */
   static Publication parse(
       SessionConfig config,
       Permissions permissions,
       @Nullable ProducerId defaultProducer,
       boolean contractRequested,
+      boolean strictTokens,
       MqttFixedHeader flags,
       String topic,
       MqttProperties packetProperties,
@@ -66,20 +74,12 @@ record Publication(
       throw MqttException.createRejection(
           "user property \"producer\" on CONNECT and \"sequence\" on PUBLISH must be used together");
     }
-    Predicate<StringPair> isConsumed =
-        pair ->
-            switch (pair.key) {
-              case PacketProperties.AFTER -> PacketProperties.isToken(pair.value);
-              case PacketProperties.FIRST_TOKEN -> PacketProperties.isFirstToken(pair.value);
-              case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
-              default -> false;
-            };
-    List<Header> headerList = HeaderMapping.createHeaders(flags, properties, isConsumed);
+    List<Header> headerList = createHeaders(flags, properties, named);
     byte[] headers = Header.encodeAll(headerList);
     config.messageLimits().checkLengths(subject.length, headers.length, payload.remaining());
     ProducerId producer = named || inferred ? properties.parseProducer() : null;
-    Frontier after = properties.parseAfter(config.clusterId(), contractRequested);
-    Frontier firstToken = properties.parseFirstToken(config.clusterId(), contractRequested);
+    Frontier after = properties.parseAfter(config.clusterId(), strictTokens);
+    Frontier firstToken = properties.parseFirstToken(config.clusterId(), strictTokens);
     return new Publication(
         subject,
         headers,
@@ -89,7 +89,23 @@ record Publication(
         firstToken != null,
         producer != null ? producer : defaultProducer,
         named || inferred ? properties.parseSequence() : 0,
-        inferred);
+        inferred,
+        inferred || (named && !properties.listValues(PacketProperties.PRODUCER).isEmpty())
+            ? Header.encodeAll(createHeaders(flags, properties, !named))
+            : null);
+  }
+
+  private static List<Header> createHeaders(
+      MqttFixedHeader flags, PacketProperties properties, boolean named) {
+    Predicate<StringPair> isConsumed =
+        pair ->
+            switch (pair.key) {
+              case PacketProperties.AFTER -> PacketProperties.isToken(pair.value);
+              case PacketProperties.FIRST_TOKEN -> PacketProperties.isFirstToken(pair.value);
+              case PacketProperties.PRODUCER, PacketProperties.SEQUENCE -> named;
+              default -> false;
+            };
+    return HeaderMapping.createHeaders(flags, properties, isConsumed);
   }
 
   Publication copyPayload() {
@@ -103,7 +119,8 @@ record Publication(
         hasFirstToken,
         producer,
         sequence,
-        producerInferred);
+        producerInferred,
+        null);
   }
 
   Publication withoutRetain() {
@@ -120,7 +137,8 @@ record Publication(
         hasFirstToken,
         producer,
         sequence,
-        producerInferred);
+        producerInferred,
+        null);
   }
 
   int computeBlockBytes() {

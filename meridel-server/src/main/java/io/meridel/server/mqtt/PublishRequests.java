@@ -30,6 +30,8 @@ final class PublishRequests {
   /** Why the unanswered message cannot be accepted. */
   private @Nullable MqttException unansweredCause;
 
+  private boolean strictTokens;
+
   PublishRequests(
       MqttServer server,
       ConnectRequest connect,
@@ -41,6 +43,13 @@ final class PublishRequests {
     this.writer = writer;
     this.inbound = inbound;
     this.reader = reader;
+    strictTokens = connect.contractRequested();
+  }
+
+  /** Returns whether {@code properties} or an earlier packet has asked for Meridel's properties. */
+  boolean updateStrictTokens(PacketProperties properties) {
+    strictTokens = strictTokens || properties.requestsContract(false);
+    return strictTokens;
   }
 
   void publish(MqttPublishMessage packet) {
@@ -62,6 +71,7 @@ final class PublishRequests {
               connect.permissions(),
               connect.producer(),
               connect.contractRequested(),
+              updateStrictTokens(new PacketProperties(header.properties())),
               flags,
               topic,
               header.properties(),

@@ -252,9 +252,9 @@ class MqttPublishTest {
     client.connect(createConnect("a"));
     String token = formatToken(REMOTE);
     client.send(
-        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1", "first-token", token),
-        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1", "after", token),
-        createPublish("a", 1, 3, false, "producer", "crew", "sequence", "1", "first-token", "x"));
+        createPublish("a", 1, 1, false, "producer", "crew", "sequence", "1", "first-token", "x"),
+        createPublish("a", 1, 2, false, "producer", "desk", "sequence", "1", "first-token", token),
+        createPublish("a", 1, 3, false, "producer", "yard", "sequence", "1", "after", token));
     for (int packetId = 1; packetId <= 3; packetId++) {
       client.receiveReply(PUBACK, packetId);
     }
@@ -262,8 +262,8 @@ class MqttPublishTest {
     List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
     assertThat(pasts)
         .containsExactly(
-            new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT, UnknownPast.DEFAULT);
-    assertThat(listRuns().getFirst().token()).isEqualTo(REMOTE);
+            UnknownPast.DEFAULT, new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT);
+    assertThat(listRuns().get(1).token()).isEqualTo(Frontier.of(FakeNode.STREAM, 1).join(REMOTE));
   }
 
   @Test
@@ -290,13 +290,14 @@ class MqttPublishTest {
         createPublish("a", 1, 1, false),
         createPublish("a", 1, 2, false, "producer", "desk", "sequence", "7"),
         createPublish(
-            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)),
-        createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
+            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)));
     client.receiveReply(PUBACK, 1);
     assertThat(client.receiveReply(PUBACK, 2).get("id"))
         .startsWith(Ids.format(ProducerId.hashName("desk").high()))
         .endsWith(":7");
     client.receiveReply(PUBACK, 3);
+    server.changeNode(node -> node.refusal = RefusalReason.SEQUENCE_GAP);
+    client.send(createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
     client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "sequence_gap");
     Frontier first = Frontier.of(FakeNode.STREAM, 1);
     assertThat(listRuns())

@@ -13,13 +13,16 @@ import io.netty.handler.codec.mqtt.MqttConnAckVariableHeader;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
+import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
+import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,6 +38,7 @@ final class SessionClient implements AutoCloseable {
   private final EmbeddedChannel codec =
       new EmbeddedChannel(new MqttDecoder(1 << 20), MqttEncoder.INSTANCE);
   private boolean acknowledging;
+  private int lastPacketId;
 
   /** Sends a SUBSCRIBE for any {@code filters} together with the CONNECT. */
   SessionClient(String address, String clientId, int expirySeconds, String... filters)
@@ -82,6 +86,34 @@ final class SessionClient implements AutoCloseable {
     sendPackets(List.of(createSubscribe(filter), createUnsubscribe(filter)));
     receiveUntil(MqttMessageType.SUBACK);
     receiveUntil(MqttMessageType.UNSUBACK);
+  }
+
+  /** Sends a message on the topic {@code track}. {@code properties} are keys and values. */
+  void sendPublish(int qos, boolean duplicate, String payload, String... properties)
+      throws IOException {
+    MqttProperties userProperties = new MqttProperties();
+    for (int index = 0; index < properties.length; index += 2) {
+      userProperties.add(new MqttProperties.UserProperty(properties[index], properties[index + 1]));
+    }
+    sendPackets(
+        List.of(
+            new MqttPublishMessage(
+                new MqttFixedHeader(
+                    MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), false, 0),
+                new MqttPublishVariableHeader("track", ++lastPacketId, userProperties),
+                Unpooled.copiedBuffer(payload, UTF_8))));
+  }
+
+  void expectPuback() throws IOException {
+    receiveUntil(MqttMessageType.PUBACK);
+  }
+
+  /** Returns the Reason String of the DISCONNECT that must be the next packet. */
+  String receiveDisconnect() throws IOException {
+    MqttReasonCodeAndPropertiesVariableHeader header =
+        (MqttReasonCodeAndPropertiesVariableHeader)
+            receiveUntil(MqttMessageType.DISCONNECT).variableHeader();
+    return (String) header.properties().getProperty(MqttProperties.REASON_STRING).value();
   }
 
   /** Returns all payloads of this connection up to {@code last}. */
