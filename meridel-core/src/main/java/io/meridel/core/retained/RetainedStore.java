@@ -44,6 +44,7 @@ public final class RetainedStore implements RetainedSource {
   private final RetainedBatches batches;
   private final BooleanSupplier isAdopting;
   private final BatchApplier applier;
+  private final GapReplacements gapReplacements;
   private final StateFiles files;
   private final StateServer server;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -73,6 +74,7 @@ public final class RetainedStore implements RetainedSource {
       Links links,
       RetainedBatches batches,
       GapStarts gapStarts,
+      GapReplacements gapReplacements,
       BatchSource batchSource,
       IntPredicate hasReserve,
       BooleanSupplier isAdopting) {
@@ -83,6 +85,7 @@ public final class RetainedStore implements RetainedSource {
     this.batches = batches;
     this.applier =
         new BatchApplier(context.getLog(), streams, journal, gapStarts, batchSource, isAdopting);
+    this.gapReplacements = gapReplacements;
     this.isAdopting = isAdopting;
     this.files = new StateFiles(context.getLog(), journal, batches, hasReserve);
     this.server = new StateServer(context);
@@ -192,6 +195,7 @@ public final class RetainedStore implements RetainedSource {
       if (hasBase) {
         requestSaveIfDue();
         serveRequests();
+        gapReplacements.runCycle(state);
         applyNextDeliveries();
         expireTombstones(commonPast);
       }
@@ -333,6 +337,7 @@ public final class RetainedStore implements RetainedSource {
         result -> {
           applying = false;
           state = rule.getState();
+          rule.getGapCandidates().forEach(gapReplacements::addCandidate);
           if (!result.applied()) {
             deliveries.reversed().forEach(batches.unapplied::push);
           }

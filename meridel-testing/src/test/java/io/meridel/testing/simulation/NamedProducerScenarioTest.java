@@ -205,7 +205,6 @@ class NamedProducerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "causal-4", message = "the values after the deletion")
   void deletionAfterATokenRemovesAnotherProducersHoldBeforeItsGap() {
     Runnable heal = splitSites();
     SharedBuffer hold =
