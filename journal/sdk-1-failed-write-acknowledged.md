@@ -6,8 +6,8 @@
 
 **Cause.** The JDK's encoder drops the bytes of a failed write, so the next flush succeeds. The failure was only reported through a future, which `--count`, the idle timeout or a signal may have completed.
 
-**Fix.** `EventPrinter` keeps the failure, and every later flush throws it. An acknowledgement always follows a flush.
+**Fix.** `EventPrinter` keeps the failure, and every later flush throws it. An acknowledgement always follows a flush. The commands that print through `System.out`, such as `token` and `last-sequence`, hid write errors too, and now exit with 1.
 
-**Cost.** None.
+**Cost.** A command whose reader closes the pipe early, as `head` does, exits with 1.
 
-**Test.** `EventPrinterTest`. The tester's script lost the messages of none of 12 subscriptions.
+**Test.** `EventPrinterTest` and `CommandLineTest.commandWhoseOutputCannotBeWrittenFails`. The tester's script lost the messages of none of 12 subscriptions.

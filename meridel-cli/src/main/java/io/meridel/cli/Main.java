@@ -64,7 +64,12 @@ public final class Main {
     // Building the parsers of all subcommands would take longer than running a short one.
     List<Class<?>> invoked =
         SUBCOMMANDS.stream().filter(type -> isInvoked(type, arguments)).toList();
-    System.exit(createMainParser(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments));
+    int exitCode = createMainParser(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments);
+    if (exitCode == 0 && System.out.checkError()) {
+      System.err.println("meridel: cannot write the output");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the parser with all subcommands, converters and error handlers. */

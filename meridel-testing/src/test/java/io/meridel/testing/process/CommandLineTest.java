@@ -273,6 +273,20 @@ class CommandLineTest {
     assertThat(Files.readString(subscriber.errorFile())).contains("messages may be missing");
   }
 
+  @Test
+  void commandWhoseOutputCannotBeWrittenFails() throws Exception {
+    Process process =
+        new ProcessBuilder(Commands.createMeridelCommand("--version"))
+            .redirectOutput(Path.of("/dev/full").toFile())
+            .start();
+    processes.add(process);
+
+    assertThat(process.getErrorStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("cannot write the output");
+    assertThat(process.waitFor()).isEqualTo(1);
+  }
+
   private RunningCommand startCommand(Object... arguments) throws IOException {
     List<String> command = new ArrayList<>(Commands.createMeridelCommand(arguments));
     command.add("--connect-timeout=" + TIMEOUT.toSeconds() + "s");
