@@ -11,6 +11,7 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.sequencing.Publishing;
+import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
@@ -44,6 +45,7 @@ public final class RetirementRisk {
   private final RetainedStore retained;
   private final Publishing publishing;
   private final DurableSubscriptions durableSubscriptions;
+  private final ClientSessions sessions;
 
   /** For each retired server that was not drained, a frontier that includes its retirement. */
   private final Map<Long, Frontier> retirementByServer = new TreeMap<>();
@@ -62,7 +64,9 @@ public final class RetirementRisk {
       Deliverer deliverer,
       RetainedStore retained,
       Publishing publishing,
-      DurableSubscriptions durableSubscriptions) {
+      DurableSubscriptions durableSubscriptions,
+      ClientSessions sessions) {
+    this.sessions = sessions;
     this.context = context;
     this.roster = roster;
     this.links = links;
@@ -106,9 +110,14 @@ public final class RetirementRisk {
         .toList();
   }
 
-  /** Names a durable subscription whose unacknowledged messages only {@code servers} have. */
+  /**
+   * Names a durable subscription or a session whose unacknowledged messages only {@code servers}
+   * have.
+   */
   Optional<String> findStrandedSubscription(List<Long> servers) {
-    return durableSubscriptions.findCopyOnlyAt(servers);
+    return durableSubscriptions
+        .findCopyOnlyAt(servers)
+        .or(() -> sessions.findSessionOnlyAt(servers));
   }
 
   /** Returns the streams with messages that exist, and that no reachable server offers. */

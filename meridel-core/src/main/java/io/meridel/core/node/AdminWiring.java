@@ -72,7 +72,8 @@ record AdminWiring(
             parts.deliverer,
             parts.retained,
             parts.publishing,
-            durableSubscriptions);
+            durableSubscriptions,
+            parts.sessions);
     LossResponder responder =
         new LossResponder(
             parts.context,

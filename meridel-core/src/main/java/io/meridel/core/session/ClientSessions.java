@@ -153,6 +153,11 @@ public final class ClientSessions implements SessionStore {
     return coverage.describeSoleSession(leavingServers);
   }
 
+  /** Names a session whose unacknowledged messages only {@code servers} may have. */
+  public Optional<String> findSessionOnlyAt(List<Long> servers) {
+    return coverage.findSessionOnlyAt(servers);
+  }
+
   /** Names the other servers that a backup needs, each with one of its sessions. */
   public List<String> describeBackupHolders() {
     return coverage.describeBackupHolders();

@@ -88,7 +88,7 @@ final class SessionCoverage {
     if (sessions.getHistory().findMissingKeys() == null) {
       return List.of("any server that a repeat of this command names for MQTT sessions");
     }
-    return selectBackupHolders().entrySet().stream()
+    return selectHolders(List.of()).entrySet().stream()
         .map(
             entry ->
                 (entry.getKey() == Ids.NONE
@@ -101,10 +101,20 @@ final class SessionCoverage {
   }
 
   /**
-   * Returns servers that together have the sessions that this one lacks, each with one of those.
-   * {@link Ids#NONE} has a session that all answering servers lack.
+   * Names a session whose messages neither this server has nor any known one but {@code servers}.
    */
-  private Map<Long, SessionKey> selectBackupHolders() {
+  Optional<String> findSessionOnlyAt(List<Long> servers) {
+    return sessions.getHistory().findMissingKeys() == null
+        ? Optional.of("the MQTT sessions, as far as this server has examined them")
+        : Optional.ofNullable(selectHolders(servers).get(Ids.NONE))
+            .map(key -> "MQTT session " + key.clientId());
+  }
+
+  /**
+   * Returns servers other than {@code excludedServers} that together have the sessions that this
+   * one lacks, each with one of those. {@link Ids#NONE} has a session that all of them lack.
+   */
+  private Map<Long, SessionKey> selectHolders(List<Long> excludedServers) {
     Map<Long, SessionKey> keysByHolder = new LinkedHashMap<>();
     for (SessionKey key :
         Objects.requireNonNullElse(sessions.getHistory().findMissingKeys(), Set.<SessionKey>of())) {
@@ -112,6 +122,7 @@ final class SessionCoverage {
           answersByServer.entrySet().stream()
               .filter(entry -> !entry.getValue().missingKeys.contains(key))
               .map(Map.Entry::getKey)
+              .filter(server -> !excludedServers.contains(server))
               .toList();
       if (holders.stream().noneMatch(keysByHolder::containsKey)) {
         keysByHolder.putIfAbsent(holders.isEmpty() ? Ids.NONE : Collections.min(holders), key);
@@ -188,7 +199,7 @@ final class SessionCoverage {
           }
         });
     boolean hasCompleteServers = selected.size() == MIN_COMPLETE_COUNT;
-    selected.addAll(selectBackupHolders().keySet());
+    selected.addAll(selectHolders(List.of()).keySet());
     boolean lacksHolder = selected.remove(Ids.NONE);
     if (hasCompleteServers && !lacksHolder) {
       return selected;

@@ -231,6 +231,28 @@ class AbsentSessionTest {
   }
 
   @Test
+  void unreachableLastHolderIsNotRetired() throws IOException {
+    connect("site1-1", "board", "track/#").close();
+    publishAndTurnLogOver("hold");
+    replaceOtherDisks();
+    cluster.killServers("site1-1");
+    StringWriter errors = new StringWriter();
+
+    int exitCode =
+        Main.createCommandLine()
+            .setErr(new PrintWriter(errors))
+            .execute(
+                "roster",
+                "retire",
+                "--server",
+                cluster.describeServer("site1-2").client(),
+                "site1-1");
+
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(errors.toString()).contains("unacknowledged messages of MQTT session board");
+  }
+
+  @Test
   void retirementOfTheLastHolderLetsItsClientCatchUp() throws IOException, InterruptedException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
