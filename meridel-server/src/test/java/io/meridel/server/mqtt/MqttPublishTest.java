@@ -246,15 +246,16 @@ class MqttPublishTest {
         .endsWith(":1");
   }
 
-  @Test
-  void firstTokenIsADependencyAndMakesThePastKnown() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstTokenIsADependencyAndMakesThePastKnown(boolean connectRequests) throws IOException {
     RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect("a"));
+    client.connect(connectRequests ? createConnect("a", "after", "") : createConnect("a"));
     String token = formatToken(REMOTE);
     client.send(
-        createPublish("a", 1, 1, false, "producer", "crew", "sequence", "1", "first-token", "x"),
-        createPublish("a", 1, 2, false, "producer", "desk", "sequence", "1", "first-token", token),
-        createPublish("a", 1, 3, false, "producer", "yard", "sequence", "1", "after", token));
+        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1", "first-token", token),
+        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1", "after", token),
+        createPublish("a", 1, 3, false, "producer", "crew", "sequence", "1", "first-token", ""));
     for (int packetId = 1; packetId <= 3; packetId++) {
       client.receiveReply(PUBACK, packetId);
     }
@@ -262,8 +263,20 @@ class MqttPublishTest {
     List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
     assertThat(pasts)
         .containsExactly(
-            UnknownPast.DEFAULT, new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT);
-    assertThat(listRuns().get(1).token()).isEqualTo(Frontier.of(FakeNode.STREAM, 1).join(REMOTE));
+            new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT, UnknownPast.DEFAULT);
+    assertThat(listRuns().getFirst().token()).isEqualTo(REMOTE);
+  }
+
+  @Test
+  void firstTokenOfAnAppThatAsksForNothingIsNoToken() throws IOException {
+    RawMqttClient client = new RawMqttClient(server);
+    client.connect(createConnect("a"));
+    client.send(
+        createPublish("a", 1, 1, false, "producer", "crew", "sequence", "1", "first-token", "x"));
+    client.receiveReply(PUBACK, 1);
+
+    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
+    assertThat(pasts).containsExactly(UnknownPast.DEFAULT);
   }
 
   @Test

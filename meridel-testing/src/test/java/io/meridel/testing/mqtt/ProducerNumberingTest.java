@@ -1,6 +1,7 @@
 package io.meridel.testing.mqtt;
 
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.devcluster.LocalCluster;
@@ -114,6 +115,39 @@ class ProducerNumberingTest {
     try (SessionClient client = connect("site1-2")) {
       client.sendPublish(1, false, "other", "producer", "desk", "sequence", "1", "after", "");
       assertThat(client.receiveDisconnect()).startsWith("sequence_conflict");
+    }
+  }
+
+  @Test
+  void noLocalCoversTheAppsOwnNumbersAfterAMove() throws IOException {
+    checkNoLocalAfterMove(false);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sdk-6", message = "messages of the No Local subscription")
+  void noLocalCoversTheAppsOwnNumbersAfterACrash() throws IOException {
+    checkNoLocalAfterMove(true);
+  }
+
+  private void checkNoLocalAfterMove(boolean crash) throws IOException {
+    try (SessionClient first = connect("site1-1")) {
+      sendNumbered(first, 1, false, 1, false);
+      first.expectPuback();
+      if (crash) {
+        cluster.killServers("site1-1");
+        cluster.waitForView("site1-2,site1-3", ProcessCluster.TIMEOUT);
+      }
+    }
+    try (SessionClient resumed = connect("site1-2")) {
+      resumed.subscribeNoLocal();
+      harness
+          .connectClient(harness.createClientOptions("site1-2"))
+          .publish("track", "other".getBytes(UTF_8))
+          .join();
+
+      assertThat(resumed.receivePayloads("other"))
+          .as("messages of the No Local subscription")
+          .containsExactly("other");
     }
   }
 

@@ -23,6 +23,7 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttReasonCodeAndPropertiesVariableHeader;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -73,6 +74,26 @@ final class SessionClient implements AutoCloseable {
 
   void subscribe(String filter) throws IOException {
     sendPackets(List.of(createSubscribe(filter)));
+    receiveUntil(MqttMessageType.SUBACK);
+  }
+
+  /** Subscribes to {@code track} with No Local, from the earliest message. */
+  void subscribeNoLocal() throws IOException {
+    MqttProperties properties = new MqttProperties();
+    properties.add(new MqttProperties.UserProperty("from", "earliest"));
+    MqttSubscriptionOption option =
+        new MqttSubscriptionOption(
+            MqttQoS.AT_LEAST_ONCE,
+            true,
+            false,
+            MqttSubscriptionOption.RetainedHandlingPolicy.SEND_AT_SUBSCRIBE);
+    sendPackets(
+        List.of(
+            MqttMessageBuilders.subscribe()
+                .messageId(1)
+                .properties(properties)
+                .addSubscription("track", option)
+                .build()));
     receiveUntil(MqttMessageType.SUBACK);
   }
 
