@@ -108,13 +108,18 @@ public final class DurableSubscriptions {
       Attachment attachment,
       Resumption resumption,
       Frontier acknowledgedCursor,
-      boolean confirmed) {
-    Attached confirm(Frontier skipped) {
+      @Nullable Frontier readCursor) {
+    /** {@code readCursor} is where the client reads from, and is null until the confirmation. */
+    boolean confirmed() {
+      return readCursor != null;
+    }
+
+    Attached confirm(Frontier skipped, Frontier cursor) {
       return new Attached(
           attachment,
           new Resumption(resumption.identity(), resumption.attachmentNumber(), skipped, false),
           acknowledgedCursor,
-          true);
+          cursor);
     }
   }
 
@@ -281,7 +286,8 @@ public final class DurableSubscriptions {
   /** Attaches to a subscription, which is created if no server is known to have it. */
   public Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
     if (request.resumption() == null) {
-      checkCaughtUpAfterPause(name);
+      // It names no identity, so it cannot tell a deleted subscription from its successor.
+      checkReady(name);
     }
     List<DurableCopy> known = listKnownCopies(name, caller, request.getIdentity());
     boolean hasCursor = request.start() instanceof Subscription.Start.After;
@@ -336,7 +342,7 @@ public final class DurableSubscriptions {
     Resumption next =
         new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
     attachmentsByName.put(
-        name, new Attached(attachment, next, request.getAcknowledgedCursor(), false));
+        name, new Attached(attachment, next, request.getAcknowledgedCursor(), null));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor && ranges.covers(copy.getRange(), next.skipped())) {
@@ -835,10 +841,10 @@ public final class DurableSubscriptions {
       endAttachment(name, refusal);
       return;
     }
-    attachmentsByName.computeIfPresent(
-        name, (_, attached) -> attached.confirm(skipsMessages ? Frontier.EMPTY : skipped));
     Frontier cursor =
         request.start() instanceof Subscription.Start.After ? request.readCursor() : copy.cursor();
+    attachmentsByName.computeIfPresent(
+        name, (_, attached) -> attached.confirm(skipsMessages ? Frontier.EMPTY : skipped, cursor));
     pins.closeGap(name, coverage.computeProgress(copy));
     // An undelivered cursor may rely on opening frontiers that this server lacks.
     if (pins.hasMatchesAfter(name, cursor)
@@ -1113,6 +1119,7 @@ public final class DurableSubscriptions {
     }
     queriedAtMicros = context.getNow();
     Set<String> names = new LinkedHashSet<>(pins.listLimitingNames());
+    names.forEach(this::endIfCursorUndelivered);
     if (!peers.isReady()) {
       pins.listCopies().stream()
           .map(DurableCopy::name)
@@ -1125,6 +1132,26 @@ public final class DurableSubscriptions {
           new SubscriptionFrame.CursorQuery(
               Ids.NONE, Objects.requireNonNull(pins.findCopy(name)), false);
       peers.links().getLivePeers().forEach(peer -> peer.send(query));
+    }
+  }
+
+  /**
+   * The copy {@code name} has filled the log. A reader that waits for its cursor acknowledges
+   * nothing here, so this server can deliver that cursor only after the client has read elsewhere.
+   */
+  private void endIfCursorUndelivered(String name) {
+    Attached attached = attachmentsByName.get(name);
+    Frontier cursor = attached == null ? null : attached.readCursor();
+    if (cursor != null && !streams.covers(StreamState::getDelivered, cursor)) {
+      endAttachment(
+          name,
+          new AdminException(
+              ErrorCode.UNAVAILABLE,
+              "the log of server "
+                  + context.getSelf().name()
+                  + " is full, so it cannot deliver the cursor of "
+                  + formatPinName(name)
+                  + "; subscribe at another server"));
     }
   }
 
@@ -1501,14 +1528,8 @@ public final class DurableSubscriptions {
    * acknowledges, so a neighbour's answer stands in for those records.
    */
   private void checkReady(String name) {
-    if (!peers.isReady() && (space.hasFreeSpace() || !confirmedNames.contains(name))) {
-      throw createCatchingUpError(name);
-    }
-    checkCaughtUpAfterPause(name);
-  }
-
-  private void checkCaughtUpAfterPause(String name) {
-    if (isCatchingUpAfterPause()) {
+    if (isCatchingUpAfterPause()
+        || (!peers.isReady() && (space.hasFreeSpace() || !confirmedNames.contains(name)))) {
       throw createCatchingUpError(name);
     }
   }

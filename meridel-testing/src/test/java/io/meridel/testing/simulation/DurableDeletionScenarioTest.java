@@ -46,6 +46,13 @@ class DurableDeletionScenarioTest {
         .hasMessageContaining("catching up");
   }
 
+  @Test
+  void firstAttachmentWithACursorGetsNoCopyThatWasDeletedMeanwhile() {
+    restartAfter(() -> deleteAt(other));
+    assertThatThrownBy(() -> attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY)))
+        .hasMessageContaining("catching up");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deletionCoversCopyThatWasCreatedAcrossSplit(boolean losesPower) {

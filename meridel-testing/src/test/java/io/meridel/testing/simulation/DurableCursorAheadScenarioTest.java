@@ -1,0 +1,113 @@
+package io.meridel.testing.simulation;
+
+import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
+import static io.meridel.testing.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A copy pins the merged backlog behind its first unread message, although its cursor covers it.
+ */
+class DurableCursorAheadScenarioTest {
+  private static final String NAME = "board";
+
+  private final Scenario scenario = new Scenario(Settings.createUniform(3, 2).limitBudget(4 << 20));
+  private final Simulation simulation = scenario.simulation;
+  private final SimulatedServer first = scenario.getServer("site1-1");
+  private final SimulatedServer second = scenario.getServer("site2-1");
+  private final DurableApp app = new DurableApp(simulation, first, NAME, "#");
+
+  @Test
+  void fullServerThatLacksTheCursorEndsTheAttachmentAndTheMergeCompletes() {
+    Runnable heal = splitSites();
+    publishMessages(first, 125);
+    Frontier cursor = app.read(app.attach(), Integer.MAX_VALUE);
+    app.acknowledge(cursor);
+    publishMessages(second, 110);
+    app.moveTo(second).resume(cursor);
+    scenario.runFor(2 * SECOND);
+    assertThat(app.error).as("the error before the log is full").isNull();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(app.error).as("the error at the full server").isNotNull();
+    assertThat(app.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(completeMerge()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replay-1", message = "the merge is complete")
+  void mergeCompletesAfterAcknowledgementsOnBothSides() {
+    acknowledgeOnBothSides();
+
+    assertThat(completeMerge()).as("the merge is complete").isTrue();
+  }
+
+  @Test
+  void deletionCompletesTheMergeAfterAcknowledgementsOnBothSides() {
+    acknowledgeOnBothSides();
+
+    getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
+
+    simulation.waitUntil("the merge is complete", 30 * SECOND, this::isMerged);
+  }
+
+  private void acknowledgeOnBothSides() {
+    Runnable heal = splitSites();
+    for (SimulatedServer server : List.of(first, second)) {
+      publishMessages(server, 94);
+      app.moveTo(server).readAndAcknowledge(Integer.MAX_VALUE);
+      publishMessages(server, 47);
+    }
+    publishMessages(scenario.getServer("site3-1"), 140);
+    heal.run();
+    scenario.runFor(10 * SECOND);
+  }
+
+  /** For up to 30 s, the app reads at each server that has delivered its cursor. */
+  private boolean completeMerge() {
+    for (int round = 0; round < 30 && !isMerged(); round++) {
+      for (SimulatedServer server : List.of(first, second)) {
+        Frontier start = app.moveTo(server).attach();
+        if (start != null && server.getNode().hasDelivered(start)) {
+          app.acknowledge(app.read(start, Integer.MAX_VALUE));
+        }
+      }
+      scenario.runFor(SECOND);
+    }
+    return isMerged();
+  }
+
+  private boolean isMerged() {
+    return simulation.getServers().stream()
+        .allMatch(
+            server ->
+                server.getStatus().acceptingSends()
+                    && server.getNode().hasDelivered(first.getNode().getDelivered())
+                    && server.getNode().hasDelivered(second.getNode().getDelivered()));
+  }
+
+  private Runnable splitSites() {
+    app.moveTo(second).attach();
+    app.moveTo(first);
+    scenario.runFor(2 * SECOND);
+    List<Runnable> heals =
+        List.of(scenario.isolate(simulation.getSite(1)), scenario.isolate(simulation.getSite(2)));
+    scenario.runFor(3 * SECOND);
+    return () -> heals.forEach(Runnable::run);
+  }
+
+  private void publishMessages(SimulatedServer server, int messageCount) {
+    SimulatedClient client = simulation.addClient(server);
+    for (int count = 0; count < messageCount; count++) {
+      client.publish(1, 20_000);
+      scenario.runFor(SECOND / 40);
+    }
+    scenario.runFor(SECOND);
+  }
+}
