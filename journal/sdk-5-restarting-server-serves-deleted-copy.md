@@ -1,4 +1,4 @@
-# sdk-5: A restarting server answered a start after a cursor from a deleted subscription
+# sdk-5: A restarting server answered a start after a cursor from a deleted subscription (open)
 
 **Found by** an independent tester of the clients, a model.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A server that was catching up accepted any request with a cursor for a name that it knew. That is safe only for a resumption, which names its subscription.
 
-**Fix.** Every attachment without an identity waits for the catch-up, as after [a pause](lastfix-1-resumed-server-creates-again.md). The same script then failed in 0 of 6.
+**Failed attempt.** Every attachment without an identity waited for the catch-up, and the tester's script then failed in 0 of 6. But `bin/simulate --seed 26 --full-logs` no longer converged. The subscription had filled two servers of a site,
+so none of the site became ready, and the app, which knows one server, was not served. A stopped site is worse than the error, so the change was undone. Accepting the app once a neighbour has confirmed the copy was not tried.
 
-**Cost.** Such an app, and a reconnecting client of 0.2.0, waits or moves while the server catches up.
-
-**Test.** `DurableDeletionScenarioTest.firstAttachmentWithACursorGetsNoCopyThatWasDeletedMeanwhile`, which fails without the fix.
+**Test.** `DurableDeletionScenarioTest.firstAttachmentWithACursorGetsNoCopyThatWasDeletedMeanwhile` is expected to fail.

@@ -285,9 +285,8 @@ public final class DurableSubscriptions {
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
   public Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
-    if (request.resumption() == null) {
-      // It names no identity, so it cannot tell a deleted subscription from its successor.
-      checkReady(name);
+    if (request.resumption() == null && isCatchingUpAfterPause()) {
+      throw createCatchingUpError(name);
     }
     List<DurableCopy> known = listKnownCopies(name, caller, request.getIdentity());
     boolean hasCursor = request.start() instanceof Subscription.Start.After;
