@@ -41,6 +41,7 @@ public final class FileEdits {
    *
    * @param hash of the file's value
    * @param editedAtMillis when the file got that value, or 0 if it always had it
+   * @param generation the user's generation in the change with {@code changeVersion}
    * @param changeVersion the version of the change to which {@code overridden} refers, or 0
    * @param lapsed whether that change is one of 0.2.0 that does not apply by its rule
    * @param initialVersion the highest version of a change that can have preceded the file that this
@@ -49,6 +50,7 @@ public final class FileEdits {
   public record Observation(
       String hash,
       long editedAtMillis,
+      long generation,
       long changeVersion,
       boolean overridden,
       boolean lapsed,
@@ -64,7 +66,8 @@ public final class FileEdits {
    * @param fileHash the file's value at the change's server, or null in a change of 0.2.0
    * @param appliesAtUpgrade whether 0.2.0 would apply the change to this server's file
    */
-  record Change(long version, @Nullable String fileHash, boolean appliesAtUpgrade) {}
+  record Change(
+      long generation, long version, @Nullable String fileHash, boolean appliesAtUpgrade) {}
 
   private final String serverName;
   private final Storage storage;
@@ -144,6 +147,7 @@ public final class FileEdits {
     boolean edited = initialized && !hash.equals(previous == null ? ABSENT : previous.hash);
     long editedAtMillis =
         edited ? modifiedAtMillis : previous == null ? 0 : previous.editedAtMillis;
+    long generation = previous == null ? 0 : previous.generation;
     long changeVersion = previous == null ? 0 : previous.changeVersion;
     boolean overridden = previous != null && previous.overridden;
     boolean lapsed = previous != null && previous.lapsed;
@@ -151,8 +155,13 @@ public final class FileEdits {
         previous != null
             ? previous.initialVersion
             : initialized ? 0 : Math.max(modifiedAtMillis, change == null ? 0 : change.version);
+    if (change != null && change.generation > generation) {
+      // It replaces the change of a removed namesake, even one with a higher version.
+      generation = change.generation;
+      changeVersion = 0;
+    }
     // After damage to the log, the latest change that was observed is delivered again later.
-    if (change != null && change.version >= changeVersion) {
+    if (change != null && change.generation == generation && change.version >= changeVersion) {
       boolean differs = !hash.equals(change.fileHash);
       boolean precedesEdit = differs && change.version < editedAtMillis;
       if (change.version > changeVersion) {
@@ -169,7 +178,8 @@ public final class FileEdits {
       lapsed = lapsed && !isAnnounced(key, hash, change.version, Observation::keepsChange);
     }
     Observation next =
-        new Observation(hash, editedAtMillis, changeVersion, overridden, lapsed, initialVersion);
+        new Observation(
+            hash, editedAtMillis, generation, changeVersion, overridden, lapsed, initialVersion);
     if (!next.equals(previous)) {
       observationsByKey.put(key, next);
       storage.storeLocal(KEY_PREFIX + key, JsonFiles.formatLine(next));

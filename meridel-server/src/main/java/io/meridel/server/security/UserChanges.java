@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A user's password and permissions have separate keys, so that new permissions on one side of a
  * split do not undo a removal or a new password on the other. {@link FileEdits} can override a
  * change, but no removal.
+ *
+ * <p>Each generation of a name has its own keys, and only those of the highest generation apply.
+ * The password and permissions keys of generation 0 have no suffix, as in 0.2.0.
  */
 final class UserChanges {
   private static final String PASSWORD_PREFIX = "password/";
@@ -37,8 +40,11 @@ final class UserChanges {
   }
 
   private final FileEdits edits;
+  private final Map<String, Delivered> deliveredByEntryKey = new HashMap<>();
+
+  /** The changes of each user's present generation, by key without the generation. */
   private final Map<String, Delivered> changesByKey = new HashMap<>();
-  private final Map<String, Delivered> removalsByName = new HashMap<>();
+
   private Map<String, User> fileUsers = Map.of();
   private long modifiedAtMillis;
   private boolean fileObserved;
@@ -56,21 +62,29 @@ final class UserChanges {
         && (isRemoved(user.name()) || edits.isRemovedByEdit(PASSWORD_PREFIX + user.name()))) {
       generation++;
     }
-    SequencedMap<String, String> entries = formatPermissions(user);
-    entries.put(PASSWORD_PREFIX + user.name(), formatChange(user.name(), user, generation, false));
+    SequencedMap<String, String> entries = formatPermissions(user, generation);
+    entries.put(
+        formatEntryKey(PASSWORD_PREFIX, user.name(), generation),
+        formatChange(user.name(), user, generation, false));
     return entries;
   }
 
   SequencedMap<String, String> formatPermissions(User user) {
-    String change = formatChange(user.name(), user, 0, !user.getPermissions().admin());
-    return new LinkedHashMap<>(Map.of(PERMISSIONS_PREFIX + user.name(), change));
+    return formatPermissions(user, getGeneration(user.name()));
+  }
+
+  private SequencedMap<String, String> formatPermissions(User user, long generation) {
+    String change = formatChange(user.name(), user, generation, !user.getPermissions().admin());
+    return new LinkedHashMap<>(
+        Map.of(formatEntryKey(PERMISSIONS_PREFIX, user.name(), generation), change));
   }
 
   SequencedMap<String, String> formatRemoval(String name) {
     long generation = getGeneration(name);
     return new LinkedHashMap<>(
         Map.of(
-            REMOVAL_PREFIX + name + "/" + generation, formatChange(name, null, generation, true)));
+            formatEntryKey(REMOVAL_PREFIX, name, generation),
+            formatChange(name, null, generation, true)));
   }
 
   /** Returns false if {@code entry} changes no user. */
@@ -80,23 +94,17 @@ final class UserChanges {
       String name = parseName(key);
       Delivered delivered =
           new Delivered(name, JsonFiles.parse(entry.value(), UserChange.class), entry.version());
-      if (key.startsWith(REMOVAL_PREFIX)) {
-        removalsByName.merge(
-            name,
-            delivered,
-            (first, second) -> first.getGeneration() > second.getGeneration() ? first : second);
-        key = PASSWORD_PREFIX + name;
-      } else {
-        changesByKey.put(key, delivered);
-      }
-      Delivered removal = removalsByName.get(name);
-      if (removal != null && removal.getGeneration() >= getGeneration(name)) {
-        changesByKey.put(PASSWORD_PREFIX + name, removal);
-      }
-      if (fileObserved) {
-        edits.markRecent(key);
-        observeKey(key);
-      }
+      deliveredByEntryKey.put(key, delivered);
+      // An addition stores its permissions first, and they wait for its password.
+      long generation =
+          key.startsWith(PERMISSIONS_PREFIX)
+              ? getGeneration(name)
+              : Math.max(getGeneration(name), delivered.getGeneration());
+      Delivered removal = findDelivered(REMOVAL_PREFIX, name, generation);
+      setChange(
+          PASSWORD_PREFIX + name,
+          removal != null ? removal : findDelivered(PASSWORD_PREFIX, name, generation));
+      setChange(PERMISSIONS_PREFIX + name, findDelivered(PERMISSIONS_PREFIX, name, generation));
       return true;
     }
     String announcedKey = edits.applyEntry(key, entry.value());
@@ -201,6 +209,18 @@ final class UserChanges {
             });
   }
 
+  private @Nullable Delivered findDelivered(String prefix, String name, long generation) {
+    return deliveredByEntryKey.get(formatEntryKey(prefix, name, generation));
+  }
+
+  private void setChange(String key, @Nullable Delivered change) {
+    Delivered previous = change == null ? changesByKey.remove(key) : changesByKey.put(key, change);
+    if (fileObserved && !Objects.equals(previous, change)) {
+      edits.markRecent(key);
+      observeKey(key);
+    }
+  }
+
   private boolean isOverridden(String key) {
     Delivered delivered = changesByKey.get(key);
     return delivered != null && edits.isOverridden(key, delivered.version);
@@ -216,6 +236,7 @@ final class UserChanges {
       UserChange value = delivered.change;
       change =
           new FileEdits.Change(
+              delivered.getGeneration(),
               delivered.version,
               password || value.filePassword() == null
                   ? value.filePassword()
@@ -246,6 +267,12 @@ final class UserChanges {
   private static User combine(User withPassword, User withPermissions) {
     return User.create(
         withPassword.name(), withPassword.passwordSha256(), withPermissions.getPermissions());
+  }
+
+  private static String formatEntryKey(String prefix, String name, long generation) {
+    return generation == 0 && !prefix.equals(REMOVAL_PREFIX)
+        ? prefix + name
+        : prefix + name + "/" + generation;
   }
 
   private static String parseName(String key) {

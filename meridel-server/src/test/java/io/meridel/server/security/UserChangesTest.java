@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -273,6 +274,58 @@ class UserChangesTest {
   }
 
   @Test
+  void addedUserIgnoresConcurrentPermissionsOfItsRemovedNamesake() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    removeAndAddUser(left, CHANGED);
+    appendToLog(right.changes.formatPermissions(createAdministrator("crew")));
+
+    assertUsersInAnyOrder(Map.of("crew", CHANGED), left, right);
+  }
+
+  @Test
+  void addedUserIgnoresAConcurrentPasswordOfItsRemovedNamesake() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    removeAndAddUser(left, CHANGED);
+    appendToLog(right.changes.formatAddition(createUser("namesake", "#")));
+
+    assertUsersInAnyOrder(Map.of("crew", CHANGED), left, right);
+    assertThat(right.changes.getGeneration("crew")).isOne();
+  }
+
+  @Test
+  void addedUserTakesItsOwnPermissionsAndRemoval() {
+    appendChangeOfEarlierFormat();
+    appendToLog(Map.of("password/crew", "{\"fileEntryHash\":\"absent\"}"));
+    Server server = new Server("a", IN_FILE);
+    server.addUser(createUser("new", "yard/#"));
+    appendToLog(server.changes.formatPermissions(createUser("new", "depot/#")));
+    assertUsersInAnyOrder(Map.of("crew", createUser("new", "depot/#")), server);
+
+    appendToLog(server.changes.formatRemoval("crew"));
+    assertUsersInAnyOrder(Map.of(), server);
+  }
+
+  @Test
+  void editOverridesAnAdditionWithALowerVersionThanTheNamesakesPassword() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    removeAndAddUser(left, CHANGED);
+    List<ConfigEntry> leftEntries = List.copyOf(log);
+    log.clear();
+    right.addUser(createUser("namesake", "#"));
+    log.addAll(leftEntries);
+    assertThat(right.deliverLog()).containsEntry("crew", CHANGED);
+
+    assertThat(right.editFile(EDITED)).containsEntry("crew", EDITED);
+    assertThat(new Server("b", right.storage, EDITED).deliverLog())
+        .as("restarted")
+        .containsEntry("crew", EDITED);
+    assertThat(new Server("b", EDITED).deliverLog()).as("wiped").containsEntry("crew", EDITED);
+  }
+
+  @Test
   void concurrentRemovalsKeepOneAdministrator() {
     User[] users = {createAdministrator("first"), createAdministrator("second")};
     Server left = new Server("a", users);
@@ -293,6 +346,29 @@ class UserChangesTest {
     server.deliverLog();
 
     assertThat(server.editFile(users[1])).isEmpty();
+  }
+
+  private void removeAndAddUser(Server server, User user) {
+    appendToLog(server.changes.formatRemoval(user.name()));
+    server.deliverLog();
+    server.addUser(user);
+  }
+
+  /**
+   * Also checks new servers, which get only the highest version of each key, in both key orders.
+   */
+  private void assertUsersInAnyOrder(Map<String, User> expected, Server... servers) {
+    for (Server server : servers) {
+      assertThat(server.deliverLog()).isEqualTo(expected);
+    }
+    TreeMap<String, ConfigEntry> entriesByKey = new TreeMap<>();
+    log.forEach(entry -> entriesByKey.put(entry.key(), entry));
+    for (Map<String, ConfigEntry> entries : List.of(entriesByKey, entriesByKey.reversed())) {
+      UserChanges changes = new UserChanges(new FileEdits("new", new MemoryStorage()));
+      changes.observeFile(Map.of("crew", IN_FILE), 1);
+      entries.values().forEach(changes::applyEntry);
+      assertThat(changes.mergeUsers()).isEqualTo(expected);
+    }
   }
 
   private void appendChangeOfEarlierFormat() {
