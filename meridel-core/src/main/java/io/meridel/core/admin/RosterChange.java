@@ -129,6 +129,9 @@ public final class RosterChange extends Operation {
       }
     }
     requireTwoCustodians(retiring);
+    if (answersByServer.values().stream().anyMatch(answer -> !answer.progress().done())) {
+      requireDrainTargets();
+    }
     List<String> sessionDeficits = listSessionDeficits();
     if (request.dryRun()) {
       finish(
@@ -185,6 +188,26 @@ public final class RosterChange extends Operation {
       finish("the roster is as requested already");
     } else {
       commit(records, describeResult("added", "retired", silent));
+    }
+  }
+
+  /** A drain hands custody only to members, and a new server becomes one after the drain. */
+  private void requireDrainTargets() {
+    List<Long> remaining =
+        roster.getMembers().stream().filter(server -> !retiring.contains(server)).toList();
+    Set<Long> reachable = new HashSet<>(risk.listViewMembersExcept(retiring));
+    reachable.add(context.getSelfId());
+    links.getLivePeers().forEach(peer -> reachable.add(peer.getId()));
+    reachable.retainAll(remaining);
+    int requiredCount = Math.min(2, remaining.size());
+    if (reachable.size() < requiredCount) {
+      throw AdminException.createConflict(
+          context.getSelf().name()
+              + " reaches only "
+              + reachable.size()
+              + " of the "
+              + requiredCount
+              + " remaining roster members that a drain needs as custodians. Run roster add for the new server first, and then roster retire");
     }
   }
 

@@ -452,6 +452,37 @@ class DiskRemovalScenarioTest {
         .isEqualTo(Operation.State.DONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"site1-1", "site1-2"})
+  void replacementInACutOffSiteOfTwoIsRefusedUntilTheNewServerIsAdded(String commandServerName) {
+    start(Settings.createUniform(2, 2));
+    SimulatedServer old = scenario.getServer("site1-1");
+    SimulatedServer commandServer = scenario.getServer(commandServerName);
+    SimulatedServer added = simulation.addServer(old);
+    scenario.isolate(List.of(old, scenario.getServer("site1-2"), added));
+    added.start();
+    scenario.runFor(5 * SECOND);
+    SimulatedClient client = simulation.addClient(old);
+    scenario.publishAndWait(client);
+    var request =
+        new RosterChange.Request(List.of(added.getInfo()), List.of(old.getName()), false, false);
+
+    Operation.Progress refusal =
+        SimulatedCommand.start(simulation, commandServer, admin -> admin.startRosterChange(request))
+            .await();
+
+    assertThat(refusal.state()).isEqualTo(Operation.State.REFUSED);
+    assertThat(refusal.message()).contains("roster add");
+    scenario.publishAndWait(client);
+    assertThat(SimulatedCommand.addServer(simulation, commandServer, added).await().state())
+        .isEqualTo(Operation.State.DONE);
+    assertThat(
+            SimulatedCommand.retireServers(simulation, commandServer, List.of(old), false)
+                .await()
+                .state())
+        .isEqualTo(Operation.State.DONE);
+  }
+
   /** The state's files are unreadable at both servers for longer than their logs last. */
   @Test
   void laterValuesStayInTheLogWhileNoServerHasTheState() {
