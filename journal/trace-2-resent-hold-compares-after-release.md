@@ -19,13 +19,17 @@ On real processes (2 sites of 2 servers), each outcome that differed from the de
 
 A second run of the first row, on an overloaded machine, had no `AFTER` either, but 231 of 48,190 outcomes were `CONCURRENT`. That is the symptom of the concurrent copies of ordering-3; the cause was not traced.
 
+**A miss of the search.** A tester of this fix, a model, noticed that the search stopped at the first requested run that did not overlap a delivery. A longer run of the same producer in another session
+then missed its first copies. It now visits every run that can overlap (`ResendTokenScenarioTest.overlappingResendsEachFindTheirFirstCopies`).
+
 **Still open.** The outcome has the resend's position in these cases.
 
 - The first copy is trimmed or came with a baseline. Its position is then recorded nowhere, and a record for each message would outgrow any budget.
 - The search takes over 1 s, in sum for consecutive resends. The journal has no index by producer, and without a limit the resend of an old outbox would read the whole log. Behind 1.6 million messages and after a restart, 5,000 pipelined resends all got their first tokens in 0.6 s. Of 300 that each waited for the previous outcome, 4 did.
 - The first copy is held itself. No journal record has it, and only the producer's own later messages can be between the copies, unless it has passed on an earlier outcome's token.
+- The first copy does not follow the client's previous outcome ([copyfix-1](copyfix-1-outcomes-in-reverse-order.md)). So once a resend has its own position, the resends behind it have theirs.
 - The client is of 0.2.0 or older, and has no frame for the first copy.
 
 **Cost.** A new frame in version 3 of the client protocol. The outcome of a resend waits for a header read, and for up to 1 s if its first copy is old. While duplicates are being delivered, each other outcome reads the newest journal records.
 
-**Test.** `ResendTokenTest` on real processes, `NamedProducerScenarioTest.outcomeOfAResendPrecedesTheSuccessorOfItsFirstCopy`, `MqttPublishTest.acknowledgementOfAResendHasTheTokenOfItsFirstCopy`, and `ResendTokenScenarioTest`, which has an expected failure for the held copy.
+**Test.** `ResendTokenTest` on real processes, `NamedProducerScenarioTest.outcomeOfAResendPrecedesTheSuccessorOfItsFirstCopy`, `MqttPublishTest.acknowledgementOfAResendHasTheTokenOfItsFirstCopy`, and `ResendTokenScenarioTest`, which has expected failures for the held copy and for an undeclared previous outcome.

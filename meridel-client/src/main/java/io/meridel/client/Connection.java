@@ -239,6 +239,13 @@ final class Connection {
                   transmission.session(), transmission.unknownPast()),
               0));
     }
+    if (!transmission.previousOutcomeToken().isEmpty()) {
+      buffers.add(
+          encodeFrame(
+              new ClientFrame.DeclarePreviousOutcome(
+                  transmission.session(), transmission.previousOutcomeToken()),
+              0));
+    }
     if (!run.messages().getRetainedSubjectHashes().isEmpty()) {
       buffers.add(
           encodeFrame(

@@ -314,7 +314,7 @@ final class PublishPipeline {
                   ? List.of(new ProducerRun(producer, stored.firstSequence(), stored.count()))
                   : namedMessages;
           storedFirstCopies = firstCopies;
-          state.onStored(stored);
+          state.onStored(stored, firstCopies);
           if (hasUnsentRuns()) {
             signalWriterUnlessLingering();
           }

@@ -3,6 +3,7 @@ package io.meridel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
@@ -58,6 +59,27 @@ class PublishingTest {
   }
 
   @Test
+  void declaresTheTokenOfItsLastOutcomeToTheNextServer() throws Exception {
+    try (MeridelClient client =
+        MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
+      CompletableFuture<PublishOutcome> hold = client.publish("hold", PAYLOAD);
+      ClientFrame.Publish holdRun = server.takeFrame(ClientFrame.Publish.class);
+      CompletableFuture<PublishOutcome> release = client.publish("release", PAYLOAD);
+      server.takeFrame(ClientFrame.Publish.class);
+      server.sendFrame(new ServerFrame.FirstCopyFound(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));
+      server.sendStored(holdRun);
+      assertThat(hold.get()).isInstanceOf(PublishOutcome.Stored.class);
+      server.stopResponding();
+
+      standby.takeFrame(ClientFrame.ContinueProducer.class);
+      assertThat(standby.takeFrame(ClientFrame.DeclarePreviousOutcome.class).token())
+          .isEqualTo(Frontier.of(99, 5));
+      standby.sendStored(standby.takeFrame(ClientFrame.Publish.class));
+      assertThat(release.get()).isInstanceOf(PublishOutcome.Stored.class);
+    }
+  }
+
+  @Test
   void resendsARetainedMessageWithTheTokenOfItsFirstTransmission() throws Exception {
     try (MeridelClient client =
         MeridelClient.connect(server.getAddress() + "," + standby.getAddress())) {
@@ -72,6 +94,7 @@ class PublishingTest {
       server.stopResponding();
 
       standby.takeFrame(ClientFrame.ContinueProducer.class);
+      standby.takeFrame(ClientFrame.DeclarePreviousOutcome.class);
       assertThat(standby.takeFrame(ClientFrame.ResendRetained.class).firstToken())
           .isEqualTo(original.token());
       ClientFrame.Publish resent = standby.takeFrame(ClientFrame.Publish.class);

@@ -87,6 +87,11 @@ public interface Publisher {
       return false;
     }
 
+    /** Returns the token of the client's last outcome before this session, or an empty one. */
+    default Frontier getPreviousOutcomeToken() {
+      return Frontier.EMPTY;
+    }
+
     /** Returns whether the outcome of a resend waits for {@link Stored#firstCopies}. */
     default boolean needsFirstCopies() {
       return true;
@@ -105,7 +110,8 @@ public interface Publisher {
    * @param runs the ids of the messages: one run, or one for each message of a named producer
    * @param storedOn the names of the two servers
    * @param held whether the run waits for predecessors that are unreachable
-   * @param firstCopies the delivered copies of its messages that precede this one
+   * @param firstCopies the delivered copies of its messages that precede this one, and follow the
+   *     client's previous outcome
    */
   record Stored(
       List<ProducerRun> runs,
@@ -121,6 +127,11 @@ public interface Publisher {
           firstCopies,
           sequence,
           dependencies.advance(stream, streamSequence + sequence - firstSequence()));
+    }
+
+    /** Returns the token that the app gets for the run's last message. */
+    public Frontier getLastToken() {
+      return getToken(runs.getLast().getLastSequence());
     }
 
     public Stored withFirstCopies(List<FirstCopy> copies) {

@@ -1,5 +1,6 @@
 package io.meridel.client.protocol;
 
+import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
@@ -78,6 +79,10 @@ public final class ProducerState<T> {
   private long nextSequence;
   private Frontier lastAcknowledgedToken = Frontier.EMPTY;
   private long lastAcknowledgedSequence = -1;
+
+  /** The token that the app got for the last acknowledged message, which can be a first copy's. */
+  private Frontier lastOutcomeToken = Frontier.EMPTY;
+
   private @Nullable Refusal refusal;
   private int refusingServerCount;
 
@@ -249,8 +254,8 @@ public final class ProducerState<T> {
         || !hasWindow(run.blockBytes(), windowBytes)) {
       return null;
     }
-    UnknownPast unknownPast =
-        sessionAcknowledged || !inFlight.isEmpty() ? UnknownPast.DEFAULT : createUnknownPast(run);
+    boolean startsSession = !sessionAcknowledged && inFlight.isEmpty();
+    UnknownPast unknownPast = startsSession ? createUnknownPast(run) : UnknownPast.DEFAULT;
     Transmission<T> transmission =
         new Transmission<>(
             session,
@@ -261,7 +266,8 @@ public final class ProducerState<T> {
                 run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token),
             getHistory(run),
             !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1,
-            unknownPast);
+            unknownPast,
+            startsSession ? lastOutcomeToken : Frontier.EMPTY);
     inFlight.addLast(transmission);
     inFlightBytes += run.blockBytes();
     return transmission;
@@ -274,6 +280,11 @@ public final class ProducerState<T> {
 
   /** Completes the oldest run. Throws {@link MalformedDataException} if the frame names another. */
   public void onStored(ServerFrame.Stored stored) {
+    onStored(stored, List.of());
+  }
+
+  /** Does the same for a run whose messages in {@code firstCopies} were delivered earlier. */
+  public void onStored(ServerFrame.Stored stored, List<FirstCopy> firstCopies) {
     if (stored.session() != session) {
       return;
     }
@@ -299,6 +310,8 @@ public final class ProducerState<T> {
             .dependencies()
             .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
     lastAcknowledgedSequence = oldest.run().getLastSequence();
+    lastOutcomeToken =
+        FirstCopy.selectToken(firstCopies, lastAcknowledgedSequence, lastAcknowledgedToken);
     context.replace(oldest.token(), lastAcknowledgedToken);
     listener.onStored(oldest.run(), stored);
   }
@@ -572,6 +585,8 @@ public final class ProducerState<T> {
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
    * @param unknownPast differs from {@link UnknownPast#DEFAULT} only if the run starts its session
+   * @param previousOutcomeToken the token of the app's last outcome if the run starts its session,
+   *     else empty
    */
   public record Transmission<T>(
       long session,
@@ -580,7 +595,8 @@ public final class ProducerState<T> {
       Frontier firstToken,
       SendHistory history,
       boolean continuesProducer,
-      UnknownPast unknownPast) {}
+      UnknownPast unknownPast,
+      Frontier previousOutcomeToken) {}
 
   /** A reason code such as {@code budget_full}, and a description. */
   public record Refusal(String reason, String detail) {

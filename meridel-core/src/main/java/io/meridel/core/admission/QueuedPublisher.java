@@ -107,6 +107,11 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
   }
 
   @Override
+  public Frontier getPreviousOutcomeToken() {
+    return listener.getPreviousOutcomeToken();
+  }
+
+  @Override
   public boolean needsFirstCopies() {
     return listener.needsFirstCopies();
   }

@@ -15,6 +15,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,32 @@ final class FirstCopySearch {
     Request request = new Request(stored, deliveredCount, scans.getFirst());
     scans.getFirst().addRequest(request);
     return request;
+  }
+
+  /**
+   * Returns {@code stored} with those of {@code copies} that follow the outcome of the message
+   * before them. That outcome has {@code previousToken} for the run's first message.
+   */
+  Publisher.Stored attachOrderedCopies(
+      Publisher.Stored stored, List<FirstCopy> copies, Frontier previousToken) {
+    if (copies.isEmpty()) {
+      return stored;
+    }
+    List<FirstCopy> ordered = new ArrayList<>();
+    for (FirstCopy copy :
+        copies.stream().sorted(Comparator.comparingLong(FirstCopy::firstSequence)).toList()) {
+      long previousSequence = copy.firstSequence() - 1;
+      Frontier predecessor =
+          previousSequence < stored.firstSequence()
+              ? previousToken
+              : FirstCopy.selectToken(
+                  ordered.reversed(), previousSequence, stored.getToken(previousSequence));
+      if (streams.implies(
+          copy.dependencies().advance(copy.stream(), copy.streamSequence()), predecessor)) {
+        ordered.add(copy);
+      }
+    }
+    return stored.withFirstCopies(List.copyOf(ordered));
   }
 
   /** Advances the scans, and returns whether there were any. */
@@ -199,6 +226,9 @@ final class FirstCopySearch {
     long endIndex;
     private boolean prefetching;
 
+    /** The highest message count in {@link #runs}, which bounds the keys that can overlap a run. */
+    private int maxRunCount;
+
     Scan(long endIndex) {
       this.endIndex = endIndex;
     }
@@ -207,6 +237,7 @@ final class FirstCopySearch {
       request.scan = this;
       pending.add(request);
       for (ProducerRun run : request.stored.runs()) {
+        maxRunCount = Math.max(maxRunCount, run.count());
         runs.computeIfAbsent(run.producer(), _ -> new TreeMap<>())
             .computeIfAbsent(run.getLastSequence(), _ -> new ArrayList<>(1))
             .add(new RequestedRun(request, run));
@@ -253,22 +284,18 @@ final class FirstCopySearch {
         return;
       }
       long firstNew = run.firstSequence() + duplicateCount;
-      for (List<RequestedRun> entries : byLastSequence.tailMap(firstNew).values()) {
-        boolean overlapping = false;
+      long endKey = run.getLastSequence() + maxRunCount;
+      for (List<RequestedRun> entries : byLastSequence.subMap(firstNew, endKey).values()) {
         for (RequestedRun entry : entries) {
           long first = Math.max(firstNew, entry.run().firstSequence());
           long last = Math.min(run.getLastSequence(), entry.run().getLastSequence());
           int count = (int) Math.max(0, last - first + 1);
-          overlapping |= count > 0;
           if (count > 0 && pending.contains(entry.request())) {
             matching.add(entry.request());
             entry
                 .request()
                 .addRange(new Range(first, count, streamSequence + first - run.firstSequence()));
           }
-        }
-        if (!overlapping) {
-          return;
         }
       }
     }

@@ -3,13 +3,15 @@ package io.meridel.core.sequencing;
 import io.meridel.core.Publisher;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.FirstCopy;
+import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a session's stored runs in order, each with the first copies of its resent messages. The
- * position of a resend can be after a successor of its first copy.
+ * position of a resend can be after a successor of its first copy. Each reported token follows the
+ * client's previous one.
  */
 final class OutcomeQueue {
   /**
@@ -28,11 +30,13 @@ final class OutcomeQueue {
   private long waitStartedAt;
 
   private long previousWaitMicros;
+  private Frontier previousToken;
 
   OutcomeQueue(Context context, FirstCopySearch search, Publisher.Listener listener) {
     this.context = context;
     this.search = search;
     this.listener = listener;
+    this.previousToken = listener.getPreviousOutcomeToken();
   }
 
   /**
@@ -58,7 +62,10 @@ final class OutcomeQueue {
       boolean resent = request != null && !(copies.isEmpty() && request.hasFoundAll());
       previousWaitMicros = resent ? waitMicros : 0;
       waitStartedAt = context.getNow();
-      listener.onStored(outcomes.remove().stored().withFirstCopies(copies));
+      Publisher.Stored stored =
+          search.attachOrderedCopies(outcomes.remove().stored(), copies, previousToken);
+      previousToken = stored.getLastToken();
+      listener.onStored(stored);
     }
     return true;
   }

@@ -99,6 +99,9 @@ final class InboundFlow implements PublishSession.Listener {
 
   private Frontier acknowledgedToken = Frontier.EMPTY;
 
+  /** Differs from {@code acknowledgedToken} if the last stored message had a first copy. */
+  private Frontier lastOutcomeToken = Frontier.EMPTY;
+
   /** The client's {@code after} tokens that {@code acknowledgedToken} does not yet imply. */
   private Frontier after = Frontier.EMPTY;
 
@@ -346,6 +349,11 @@ final class InboundFlow implements PublishSession.Listener {
   }
 
   @Override
+  public Frontier getPreviousOutcomeToken() {
+    return lastOutcomeToken;
+  }
+
+  @Override
   public void onStored(Publisher.Stored stored) {
     InboundRun run = publishedRuns.remove();
     if (run.isNamed()) {
@@ -356,6 +364,7 @@ final class InboundFlow implements PublishSession.Listener {
     }
     acknowledgedToken =
         stored.dependencies().advance(stored.stream(), stored.streamSequence() + run.count - 1);
+    lastOutcomeToken = stored.getLastToken();
     if (run.after.equals(after)) {
       after = Frontier.EMPTY;
     }

@@ -46,6 +46,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private long sessionNumber;
   private long continuingSessionNumber;
   private ClientFrame.@Nullable DeclareUnknownPast pastDeclaration;
+  private ClientFrame.@Nullable DeclarePreviousOutcome outcomeDeclaration;
   private int frontierQueryCount;
 
   /** When the partly read frame began or was last reported to the client, or 0 without one. */
@@ -113,6 +114,10 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       continuingSessionNumber = continuation.session();
     } else if (frame instanceof ClientFrame.DeclareUnknownPast declaration) {
       pastDeclaration = declaration;
+    } else if (frame instanceof ClientFrame.DeclarePreviousOutcome declaration) {
+      SessionException.checkLimit(
+          "token entries", declaration.token().size(), SessionConfig.MAX_TOKEN_ENTRIES);
+      outcomeDeclaration = declaration;
     } else if (frame instanceof ClientFrame.ResendRetained resend) {
       selectSession(session, resend.session()).markNextRunResent(resend.firstToken());
     } else if (frame instanceof ClientFrame.Ping) {
@@ -313,6 +318,13 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     @Override
     public boolean isPacedByClient() {
       return pacedByClient;
+    }
+
+    @Override
+    public Frontier getPreviousOutcomeToken() {
+      return outcomeDeclaration != null && outcomeDeclaration.session() == sessionNumber
+          ? outcomeDeclaration.token()
+          : Frontier.EMPTY;
     }
 
     @Override

@@ -221,6 +221,7 @@ final class NativeRequests {
           ClientFrame.Publish _,
           ClientFrame.ContinueProducer _,
           ClientFrame.DeclareUnknownPast _,
+          ClientFrame.DeclarePreviousOutcome _,
           ClientFrame.GetFrontier _,
           ClientFrame.ResendRetained _,
           ClientFrame.PublishNamed _ ->

@@ -38,6 +38,7 @@ public final class PublishSession {
   private final SessionServices services;
   private final boolean pacedByClient;
   private final boolean needsFirstCopies;
+  private final Frontier previousOutcomeToken;
   private final boolean predecessorInToken;
   private final boolean exemptFromDrain;
   private final Publisher.@Nullable Fence fence;
@@ -98,6 +99,11 @@ public final class PublishSession {
       return false;
     }
 
+    /** See {@link Publisher.Listener#getPreviousOutcomeToken}. */
+    default Frontier getPreviousOutcomeToken() {
+      return Frontier.EMPTY;
+    }
+
     /** See {@link Publisher.Listener#needsFirstCopies}. */
     default boolean needsFirstCopies() {
       return true;
@@ -123,6 +129,7 @@ public final class PublishSession {
     this.listener = listener;
     this.pacedByClient = listener.isPacedByClient();
     this.needsFirstCopies = listener.needsFirstCopies();
+    this.previousOutcomeToken = listener.getPreviousOutcomeToken();
     this.predecessorInToken = listener.isPredecessorInToken();
     this.fence = listener.getFence();
     this.exemptFromDrain = listener.isExemptFromDrain();
@@ -393,6 +400,11 @@ public final class PublishSession {
     @Override
     public boolean isExemptFromDrain() {
       return exemptFromDrain;
+    }
+
+    @Override
+    public Frontier getPreviousOutcomeToken() {
+      return previousOutcomeToken;
     }
 
     @Override

@@ -68,6 +68,21 @@ class MqttPublishTest {
   }
 
   @Test
+  void sessionOfTheNextNameGetsTheTokenOfTheLastAcknowledgement() throws IOException {
+    server.changeNode(
+        node -> node.firstCopies = List.of(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));
+    RawMqttClient client = connect("a");
+    client.send(
+        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1"),
+        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1"));
+    client.receiveReply(PUBACK, 1);
+    client.receiveReply(PUBACK, 2);
+
+    List<Frontier> tokens = server.queryNode(node -> List.copyOf(node.previousOutcomeTokens));
+    assertThat(tokens).containsExactly(Frontier.EMPTY, Frontier.of(99, 5));
+  }
+
+  @Test
   void acknowledgementOfAResendHasTheTokenOfItsFirstCopy() throws IOException {
     server.changeNode(
         node -> node.firstCopies = List.of(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));

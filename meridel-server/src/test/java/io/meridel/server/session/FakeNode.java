@@ -65,6 +65,8 @@ public final class FakeNode {
   /** What each publisher has stated when it was opened. */
   public final List<UnknownPast> unknownPasts = new ArrayList<>();
 
+  public final List<Frontier> previousOutcomeTokens = new ArrayList<>();
+
   long trimmedSequence;
   long stableSequence;
   int subscriptionCount;
@@ -249,6 +251,7 @@ public final class FakeNode {
       this.producer = producer;
       this.outcomes = outcomes;
       unknownPasts.add(outcomes.getUnknownPast());
+      previousOutcomeTokens.add(outcomes.getPreviousOutcomeToken());
     }
 
     @Override

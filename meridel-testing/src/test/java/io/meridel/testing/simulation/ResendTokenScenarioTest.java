@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The tokens in the outcomes of resends. Each run has a session of its own. */
+/** The tokens in the outcomes of resends. Each call of {@code startRuns} opens a session. */
 class ResendTokenScenarioTest {
   private static final ProducerId PRODUCER = ProducerId.hashName("yard");
   private static final ProducerId OTHER_PRODUCER = ProducerId.hashName("crew");
@@ -32,9 +32,20 @@ class ResendTokenScenarioTest {
   private final SimulatedServer north = scenario.getServer("site1-1");
   private final SimulatedServer south = scenario.getServer("site2-1");
   private boolean named = true;
+  private Frontier previousOutcomeToken = Frontier.EMPTY;
 
   private static final class TokenCollector implements Publisher.Listener {
     final List<Frontier> tokens = new ArrayList<>();
+    private final Frontier previousOutcomeToken;
+
+    TokenCollector(Frontier previousOutcomeToken) {
+      this.previousOutcomeToken = previousOutcomeToken;
+    }
+
+    @Override
+    public Frontier getPreviousOutcomeToken() {
+      return previousOutcomeToken;
+    }
 
     @Override
     public void onStored(Publisher.Stored stored) {
@@ -95,6 +106,65 @@ class ResendTokenScenarioTest {
   }
 
   @Test
+  void overlappingResendsEachFindTheirFirstCopies() {
+    named = false;
+    List<Frontier> expected = new ArrayList<>();
+    for (int sequence = 1; sequence <= 4; sequence++) {
+      expected.addAll(publishRun(north, sequence, 1, Frontier.EMPTY));
+    }
+    TokenCollector shortRun = startRun(north, PRODUCER, 3, 1, Frontier.EMPTY);
+    TokenCollector longRun = startRun(north, PRODUCER, 1, 4, Frontier.EMPTY);
+
+    assertThat(awaitTokens(shortRun)).containsExactly(expected.get(2));
+    assertThat(awaitTokens(longRun)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void outcomeFollowsThePreviousOneIfTheirFirstCopiesAreConcurrent(int runLength) {
+    named = false;
+    Runnable heal = splitSites();
+    publishRun(north, 1, 2, Frontier.EMPTY);
+    Frontier southCopy = publishRun(south, 1, 1, Frontier.EMPTY).getFirst();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+
+    TokenCollector collector =
+        startRuns(south, PRODUCER, 1, 2 / runLength, runLength, Frontier.EMPTY);
+    List<Frontier> tokens = collector.tokens;
+    simulation.waitUntil("both messages are stored", 10 * SECOND, () -> tokens.size() == 2);
+
+    assertThat(tokens.getFirst()).isEqualTo(southCopy);
+    assertThat(south.getNode().compareTokens(tokens.getFirst(), tokens.getLast()))
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
+  @Test
+  void firstCopyIsReportedIfItFollowsTheOutcomeOfAnEarlierSession() {
+    previousOutcomeToken = publishRun(south, 1, 1, Frontier.EMPTY).getFirst();
+    Runnable heal = splitSites();
+    heal.run();
+    scenario.runFor(10 * SECOND);
+    List<Frontier> expected = publishRun(north, 2, 1, Frontier.EMPTY);
+
+    assertThat(publishRun(north, 2, 1, Frontier.EMPTY)).isEqualTo(expected);
+  }
+
+  @Test
+  void outcomeFollowsTheResendOfAnEarlierSession() {
+    previousOutcomeToken = resendHoldDuringAStalledRead();
+
+    assertResentReleaseFollows(previousOutcomeToken);
+  }
+
+  /** A new MQTT connection and a new process of a named producer declare no previous outcome. */
+  @Test
+  @ExpectedFailure(bug = "trace-2", message = "the order of the two outcomes")
+  void outcomeFollowsAnUndeclaredResendOfAnEarlierSession() {
+    assertResentReleaseFollows(resendHoldDuringAStalledRead());
+  }
+
+  @Test
   void heldResendHasTheTokenOfItsDeliveredCopy() {
     List<Frontier> expected = publishRun(north, 1, 2, Frontier.EMPTY);
     splitSites();
@@ -147,6 +217,22 @@ class ResendTokenScenarioTest {
         .isEqualTo(CausalOrder.BEFORE);
   }
 
+  /** Publishes a hold and its release, and returns the position of a resend of the hold. */
+  private Frontier resendHoldDuringAStalledRead() {
+    publishRun(north, 1, 2, Frontier.EMPTY);
+    north.delayNextRead(3 * SECOND);
+    Frontier hold = publishRun(north, 1, 1, Frontier.EMPTY).getFirst();
+    scenario.runFor(5 * SECOND);
+    return hold;
+  }
+
+  private void assertResentReleaseFollows(Frontier hold) {
+    Frontier release = publishRun(north, 2, 1, hold).getFirst();
+    assertThat(north.getNode().compareTokens(hold, release))
+        .as("the order of the two outcomes")
+        .isEqualTo(CausalOrder.BEFORE);
+  }
+
   private Runnable splitSites() {
     scenario.runFor(SECOND);
     Runnable heal = scenario.isolate(simulation.getSite(1));
@@ -165,27 +251,44 @@ class ResendTokenScenarioTest {
 
   private TokenCollector startRun(
       SimulatedServer server, ProducerId producer, long firstSequence, int count, Frontier token) {
-    MessageBlockBuilder builder = new MessageBlockBuilder();
-    LongStream.range(firstSequence, firstSequence + count)
-        .forEach(
-            sequence -> builder.add("track/7", List.of(), Long.toString(sequence).getBytes(UTF_8)));
-    SharedBuffer block = builder.build();
-    TokenCollector collector = new TokenCollector();
+    return startRuns(server, producer, firstSequence, 1, count, token);
+  }
+
+  private TokenCollector startRuns(
+      SimulatedServer server,
+      ProducerId producer,
+      long firstSequence,
+      int runCount,
+      int runLength,
+      Frontier token) {
+    TokenCollector collector = new TokenCollector(previousOutcomeToken);
     Objects.requireNonNull(server.getProcess())
         .execute(
             () -> {
               Publisher publisher = server.getNode().openPublisher(producer, collector);
-              if (named) {
-                publisher.publishNamed(
-                    MessageDigests.computeRuns(producer, firstSequence, block),
-                    SendHistory.SENT,
-                    token,
-                    block);
-              } else {
-                publisher.publish(firstSequence, count, token, block);
+              for (long index = 0; index < runCount; index++) {
+                long runStart = firstSequence + index * runLength;
+                SharedBuffer block = createBlock(runStart, runLength);
+                if (named) {
+                  publisher.publishNamed(
+                      MessageDigests.computeRuns(producer, runStart, block),
+                      SendHistory.SENT,
+                      token,
+                      block);
+                } else {
+                  publisher.publish(runStart, runLength, token, block);
+                }
               }
             });
     return collector;
+  }
+
+  private static SharedBuffer createBlock(long firstSequence, int count) {
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    LongStream.range(firstSequence, firstSequence + count)
+        .forEach(
+            sequence -> builder.add("track/7", List.of(), Long.toString(sequence).getBytes(UTF_8)));
+    return builder.build();
   }
 
   private List<Frontier> awaitTokens(TokenCollector collector) {

@@ -80,6 +80,13 @@ public sealed interface ClientFrame {
   record DeclareUnknownPast(long session, UnknownPast past) implements ClientFrame {}
 
   /**
+   * Precedes the first run of {@code session} if the client has had an outcome. The session's
+   * outcomes name only first copies that follow {@code token}, which the app got in the last one.
+   */
+  @Tag(71)
+  record DeclarePreviousOutcome(long session, Frontier token) implements ClientFrame {}
+
+  /**
    * Asks for the {@link ServerFrame.SessionFrontier} that a client joins into the tokens of its
    * runs before their first transmission. A session has one such query at a time.
    *
