@@ -112,11 +112,16 @@ class ResendTokenScenarioTest {
     for (int sequence = 1; sequence <= 4; sequence++) {
       expected.addAll(publishRun(north, sequence, 1, Frontier.EMPTY));
     }
-    TokenCollector shortRun = startRun(north, PRODUCER, 3, 1, Frontier.EMPTY);
-    TokenCollector longRun = startRun(north, PRODUCER, 1, 4, Frontier.EMPTY);
+    // Several pairs, since only requests that start in one cycle share a scan.
+    List<TokenCollector> shortRuns = new ArrayList<>();
+    List<TokenCollector> longRuns = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      shortRuns.add(startRun(north, PRODUCER, 3, 1, Frontier.EMPTY));
+      longRuns.add(startRun(north, PRODUCER, 1, 4, Frontier.EMPTY));
+    }
 
-    assertThat(awaitTokens(shortRun)).containsExactly(expected.get(2));
-    assertThat(awaitTokens(longRun)).isEqualTo(expected);
+    shortRuns.forEach(run -> assertThat(awaitTokens(run)).containsExactly(expected.get(2)));
+    longRuns.forEach(run -> assertThat(awaitTokens(run)).isEqualTo(expected));
   }
 
   @ParameterizedTest
