@@ -216,7 +216,7 @@ public final class SessionPins implements SessionHistory {
       member.removedFiltersEnd = position.removed().end();
     }
     if (position != null
-        && computeStatus(key, position.generation(), position.cursor()) == HistoryStatus.MISSING) {
+        && computeStatus(key, position.generation(), position.cursor()) != HistoryStatus.KEPT) {
       missingKeys.add(key);
     } else {
       missingKeys.remove(key);

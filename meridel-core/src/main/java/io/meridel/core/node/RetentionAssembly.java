@@ -190,7 +190,7 @@ public final class RetentionAssembly {
 
   public void tick() {
     CursorLeases cursorLeases = parts.subscriptions.getCursorLeases();
-    sessionPins.tick(parts.budget.isFull(), cursorLeases);
+    sessionPins.tick(parts.budget.isFull() && !budgetAdjuster.isLowering(), cursorLeases);
     parts.budget.getPeerOffers().setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
     cursorLeases.updateSessionLeases(!parts.budget.canPublishState(), sessionPins::isPinActive);

@@ -40,6 +40,11 @@ public final class BudgetAdjuster {
     return targetBytes;
   }
 
+  /** Returns whether the budget is above its target. Each step may then make the log full. */
+  public boolean isLowering() {
+    return log.getBudgetBytes() > targetBytes;
+  }
+
   public void setTargetBytes(long budgetBytes) {
     targetBytes = budgetBytes;
     log.setBudgetBytes(Math.max(budgetBytes, log.getBudgetBytes()));

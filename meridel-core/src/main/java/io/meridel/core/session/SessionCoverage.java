@@ -7,6 +7,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.peer.SessionFrame;
+import io.meridel.wire.peer.SessionFrame.HistoryStatus;
 import io.meridel.wire.peer.SessionFrame.MissingSessionsAnswer;
 import io.meridel.wire.peer.SessionFrame.MissingSessionsQuery;
 import io.meridel.wire.peer.SessionFrame.SessionName;
@@ -17,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -116,19 +116,30 @@ final class SessionCoverage {
    */
   private Map<Long, SessionKey> selectHolders(List<Long> excludedServers) {
     Map<Long, SessionKey> keysByHolder = new LinkedHashMap<>();
-    for (SessionKey key :
-        Objects.requireNonNullElse(sessions.getHistory().findMissingKeys(), Set.<SessionKey>of())) {
+    // A status applies pending changes of filters, which can change the set.
+    Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
+    for (SessionKey key : missing == null ? List.<SessionKey>of() : List.copyOf(missing)) {
       List<Long> holders =
           answersByServer.entrySet().stream()
               .filter(entry -> !entry.getValue().missingKeys.contains(key))
               .map(Map.Entry::getKey)
               .filter(server -> !excludedServers.contains(server))
               .toList();
-      if (holders.stream().noneMatch(keysByHolder::containsKey)) {
+      if (holders.isEmpty()
+          ? !isGivenUp(key)
+          : holders.stream().noneMatch(keysByHolder::containsKey)) {
         keysByHolder.putIfAbsent(holders.isEmpty() ? Ids.NONE : Collections.min(holders), key);
       }
     }
     return keysByHolder;
+  }
+
+  /** As at a CONNECT, no silent server is awaited for a session that has exceeded the quota. */
+  private boolean isGivenUp(SessionKey key) {
+    ReadPosition position = sessions.findReadPosition(key);
+    return position == null
+        || sessions.getHistory().getStatus(key, position.generation(), position.cursor())
+            == HistoryStatus.OVER_QUOTA;
   }
 
   void onQuery(MissingSessionsQuery query, Consumer<SessionFrame> reply) {

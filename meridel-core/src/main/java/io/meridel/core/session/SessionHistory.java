@@ -14,7 +14,7 @@ public interface SessionHistory {
   }
 
   /**
-   * Returns the sessions that are {@link HistoryStatus#MISSING}, in the same order at all servers,
+   * Returns the sessions that are not {@link HistoryStatus#KEPT}, in the same order at all servers,
    * or null while they are unknown.
    */
   default @Nullable Set<SessionKey> findMissingKeys() {

@@ -231,6 +231,52 @@ class AbsentSessionTest {
   }
 
   @Test
+  void keepsItsMessagesWhileTheBudgetFalls() throws IOException, InterruptedException {
+    connect("site1-1", "board", "track/#").close();
+    setBudget("4GiB");
+    publish(createMessage("track/7", "hold"));
+    publishRandomBytes("bulk", 20);
+    publishRandomBytes("track/8", 15);
+    List<String> servers = cluster.getTopology().getServers();
+
+    // The steps of the budget then fill the log before the scan has spilled the matches.
+    servers.forEach(server -> harness.setSyncDelay(server, Duration.ofMillis(700)));
+    setBudget("128MiB");
+    Thread.sleep(15_000);
+    servers.forEach(server -> harness.setSyncDelay(server, Duration.ZERO));
+    for (int count = 0; count < 2; count++) {
+      waitUntilAccepting();
+      publisher.resumePublishing();
+      turnLogOver();
+    }
+    waitUntilAccepting();
+
+    try (SessionClient board = connect("site1-1", "board")) {
+      assertThat(board.receivePayloads("hold")).containsExactly("hold");
+    }
+  }
+
+  @Test
+  void holderOfASessionThatTheOthersHaveGivenUpIsNamedAndNotAudited() throws IOException {
+    String address = cluster.describeServer("site1-1").client();
+    assertThat(Main.createCommandLine().execute("log", "set-budget", "--server", address, "512MiB"))
+        .isZero();
+    connect("site1-1", "board", "track/#").close();
+    publishRandomBytes("track/8", 12);
+    turnLogOver();
+
+    waitUntil(
+        "the dry run names the session",
+        () ->
+            runCommand("site1-2", "roster", "retire", "--dry-run", "site1-1")
+                .contains("MQTT session board"));
+    assertThat(isAudited("site1-1")).isFalse();
+    waitUntil(
+        "the drain names the holder",
+        () -> drainServer("site1-2").contains("a backup also needs site1-1 (MQTT session board)"));
+  }
+
+  @Test
   void unreachableLastHolderIsNotRetired() throws IOException {
     connect("site1-1", "board", "track/#").close();
     publishAndTurnLogOver("hold");
@@ -371,11 +417,38 @@ class AbsentSessionTest {
     }
   }
 
+  private void setBudget(String size) {
+    for (String server : cluster.getTopology().getServers()) {
+      waitUntil(
+          server + " adopts the budget",
+          () -> !runCommand(server, "log", "set-budget", size).isEmpty());
+    }
+  }
+
+  private void waitUntilAccepting() {
+    waitUntil(
+        "every server is within its budget and accepts sends",
+        () ->
+            cluster.getTopology().getServers().stream()
+                .map(cluster::fetchStatus)
+                .allMatch(
+                    status ->
+                        status.at("/log/usedBytes").asLong()
+                                <= status.at("/log/budgetBytes").asLong()
+                            && status.path("acceptingSends").asBoolean()));
+  }
+
   private String drainServer(String server) {
+    return runCommand(server, "drain");
+  }
+
+  /** Returns the command's output. */
+  private String runCommand(String server, String... arguments) {
+    String option = "--server=" + cluster.describeServer(server).client();
     StringWriter output = new StringWriter();
     Main.createCommandLine()
         .setOut(new PrintWriter(output))
-        .execute("drain", "--server", cluster.describeServer(server).client());
+        .execute(Stream.concat(Stream.of(arguments), Stream.of(option)).toArray(String[]::new));
     return output.toString();
   }
 
