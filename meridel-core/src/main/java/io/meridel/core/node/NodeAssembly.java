@@ -29,7 +29,6 @@ import io.meridel.core.query.MessageRouter;
 import io.meridel.core.query.QueryRounds;
 import io.meridel.core.replication.Replicator;
 import io.meridel.core.replication.ReserveGate;
-import io.meridel.core.retained.GapReplacements;
 import io.meridel.core.retained.GapStarts;
 import io.meridel.core.retained.RetainedBatches;
 import io.meridel.core.retained.RetainedStore;
@@ -46,7 +45,6 @@ import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncQueue;
 import io.meridel.core.sequencing.Admission;
-import io.meridel.core.sequencing.CopyWriter;
 import io.meridel.core.sequencing.PredecessorAvailability;
 import io.meridel.core.sequencing.Publishing;
 import io.meridel.core.sequencing.Sequencer;
@@ -262,8 +260,6 @@ public final class NodeAssembly implements ReplicatedState {
             links,
             retainedBatches,
             gapStarts,
-            new GapReplacements(
-                context, links, gaps, new CopyWriter(context, admission, sequencer)),
             this::readBatch,
             budget::hasReserve,
             retention.adoption::isPending);

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -126,14 +125,6 @@ record BatchApplier(
         trailer.frontiers().stream()
             .map(frontier -> pasts.computeIfAbsent(frontier, this::computePast))
             .toList(),
-        trailer.frontiers().stream()
-            .map(
-                frontier ->
-                    namesSideStream(frontier)
-                        && gapStarts
-                            .takeSnapshot()
-                            .hasStartIn(Objects.requireNonNull(pasts.get(frontier))))
-            .toList(),
         needsBatchPast ? computePast(header.getToken(header.computeLastSequence())) : null,
         gapStarts.takeSnapshot(),
         runIndex -> {
@@ -141,11 +132,6 @@ record BatchApplier(
           long seenCount = seenMarks.getOrDefault(run.producer(), 0L) - run.firstSequence() + 1;
           return Math.clamp(seenCount, counts.isEmpty() ? 0 : counts.get(runIndex), run.count());
         });
-  }
-
-  /** A shared stream's dependencies come from deliveries, and so have all messages before a gap. */
-  private boolean namesSideStream(Frontier frontier) {
-    return !frontier.allMatch((id, _) -> !streams.get(id).isSideStream());
   }
 
   private CausalPast computePast(Frontier predecessors) {

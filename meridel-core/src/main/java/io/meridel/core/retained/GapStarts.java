@@ -29,12 +29,6 @@ public final class GapStarts {
           .max()
           .orElse(0);
     }
-
-    boolean hasStartIn(CausalPast past) {
-      return startsByProducer.values().stream()
-          .flatMap(List::stream)
-          .anyMatch(start -> past.contains(start.stream(), 1));
-    }
   }
 
   private final Set<GapStart> starts = new LinkedHashSet<>();

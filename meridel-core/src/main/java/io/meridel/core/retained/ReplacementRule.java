@@ -34,7 +34,6 @@ final class ReplacementRule {
    * A delivered batch.
    *
    * @param pasts one for each frontier of {@code trailer}
-   * @param followsGaps for each of those frontiers, whether it can lack the messages before a gap
    * @param batchPast the past of the batch's last message, or null if no producer is named
    * @param duplicateCounts for a run's index, how many leading messages the state has seen before
    */
@@ -42,14 +41,12 @@ final class ReplacementRule {
       Batch batch,
       RetainedBlocks.Trailer trailer,
       List<CausalPast> pasts,
-      List<Boolean> followsGaps,
       @Nullable CausalPast batchPast,
       GapStarts.Snapshot gapStarts,
       IntUnaryOperator duplicateCounts) {}
 
   private final Set<String> changedSubjects;
   private final Map<String, List<RetainedMessage>> changes = new HashMap<>();
-  private final List<GapReplacements.Candidate> gapCandidates = new ArrayList<>();
   private RetainedState state;
   private long nextRank;
   private byte[] lastHeaders = new byte[0];
@@ -62,10 +59,6 @@ final class ReplacementRule {
 
   RetainedState getState() {
     return state;
-  }
-
-  List<GapReplacements.Candidate> getGapCandidates() {
-    return gapCandidates;
   }
 
   void applyBatches(List<Input> inputs) {
@@ -143,13 +136,6 @@ final class ReplacementRule {
         kept.add(message);
       }
     }
-    if (replaces
-        && input.followsGaps().get(context.frontierIndex())
-        && kept.stream().anyMatch(value -> !isSameProducer(value.id(), copy.id()))) {
-      gapCandidates.add(
-          new GapReplacements.Candidate(
-              copy, input.trailer().frontiers().get(context.frontierIndex())));
-    }
     if (!duplicate && copy.payload().length > 0) {
       kept.add(copy);
     }
@@ -197,7 +183,7 @@ final class ReplacementRule {
         : 0;
   }
 
-  static boolean isSameProducer(MessageId first, MessageId second) {
+  private static boolean isSameProducer(MessageId first, MessageId second) {
     return first.producer().getNumberingKey().equals(second.producer().getNumberingKey());
   }
 

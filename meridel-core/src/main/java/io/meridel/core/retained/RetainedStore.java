@@ -44,7 +44,6 @@ public final class RetainedStore implements RetainedSource {
   private final RetainedBatches batches;
   private final BooleanSupplier isAdopting;
   private final BatchApplier applier;
-  private final GapReplacements gapReplacements;
   private final StateFiles files;
   private final StateServer server;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -74,7 +73,6 @@ public final class RetainedStore implements RetainedSource {
       Links links,
       RetainedBatches batches,
       GapStarts gapStarts,
-      GapReplacements gapReplacements,
       BatchSource batchSource,
       IntPredicate hasReserve,
       BooleanSupplier isAdopting) {
@@ -85,7 +83,6 @@ public final class RetainedStore implements RetainedSource {
     this.batches = batches;
     this.applier =
         new BatchApplier(context.getLog(), streams, journal, gapStarts, batchSource, isAdopting);
-    this.gapReplacements = gapReplacements;
     this.isAdopting = isAdopting;
     this.files = new StateFiles(context.getLog(), journal, batches, hasReserve);
     this.server = new StateServer(context);
@@ -195,7 +192,6 @@ public final class RetainedStore implements RetainedSource {
       if (hasBase) {
         requestSaveIfDue();
         serveRequests();
-        gapReplacements.runCycle(state);
         applyNextDeliveries();
         expireTombstones(commonPast);
       }
@@ -337,7 +333,6 @@ public final class RetainedStore implements RetainedSource {
         result -> {
           applying = false;
           state = rule.getState();
-          rule.getGapCandidates().forEach(gapReplacements::addCandidate);
           if (!result.applied()) {
             deliveries.reversed().forEach(batches.unapplied::push);
           }

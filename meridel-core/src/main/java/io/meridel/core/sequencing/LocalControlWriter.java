@@ -5,7 +5,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
-import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,8 +12,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Writes control records into this server's own stream. A declaration of a lost range needs that,
- * since the stream of another sequencer may depend on the range. It also writes the runs of a
- * {@link CopyWriter}.
+ * since the stream of another sequencer may depend on the range.
  */
 final class LocalControlWriter {
   private final RandomGenerator random;
@@ -32,34 +30,17 @@ final class LocalControlWriter {
 
   /** {@code onStored} gets the record's token. */
   void write(ControlRecord record, Consumer<Frontier> onStored) {
-    writeRun(
-        new ProducerRun(ProducerId.generateControl(random), 1, 1),
-        List.of(record),
-        Publishing.NO_BLOCK,
-        onStored);
-  }
-
-  /** {@code run} has one message, and {@code block} is on the heap. */
-  void writeRun(
-      ProducerRun run,
-      List<ControlRecord> records,
-      SharedBuffer block,
-      Consumer<Frontier> onStored) {
     resubmitIfClosed();
     unacknowledged.add(
         new Submission(
-            List.of(run),
-            records,
-            block,
+            List.of(new ProducerRun(ProducerId.generateControl(random), 1, 1)),
+            List.of(record),
+            Publishing.NO_BLOCK,
             receipt -> {
               unacknowledged.remove();
               onStored.accept(receipt.computeToken(1));
             }));
     append(unacknowledged.getLast());
-  }
-
-  boolean hasUnacknowledgedRuns() {
-    return !unacknowledged.isEmpty();
   }
 
   void resubmitIfClosed() {

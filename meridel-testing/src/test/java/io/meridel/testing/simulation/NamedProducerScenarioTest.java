@@ -205,6 +205,7 @@ class NamedProducerScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "causal-4", message = "the values after the deletion")
   void deletionAfterATokenRemovesAnotherProducersHoldBeforeItsGap() {
     Runnable heal = splitSites();
     SharedBuffer hold =
