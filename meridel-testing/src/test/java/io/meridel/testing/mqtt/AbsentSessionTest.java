@@ -251,6 +251,11 @@ class AbsentSessionTest {
     }
     waitUntilAccepting();
 
+    for (String server : servers) {
+      assertThat(cluster.getDirectory().getLogFile(server))
+          .content()
+          .doesNotContain("client board now last only");
+    }
     try (SessionClient board = connect("site1-1", "board")) {
       assertThat(board.receivePayloads("hold")).containsExactly("hold");
     }
