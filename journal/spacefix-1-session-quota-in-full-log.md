@@ -13,4 +13,4 @@ it was 2 of 2 runs on starved cores, and none of 6 on free ones. In a merge of t
 
 **Cost.** A log that cannot reach its lowered budget can give an eighth of it to sessions, also during a merge.
 
-**Test.** `AbsentSessionTest.keepsItsMessagesWhileTheBudgetFalls`. spacefix-2 has none of its own.
+**Test.** None. Five versions of a process test with slow syncs did not fail reliably without the fix, and the simulator has no session pins. spacefix-2 has no test of its own either.

@@ -231,37 +231,6 @@ class AbsentSessionTest {
   }
 
   @Test
-  void keepsItsMessagesWhileTheBudgetFalls() throws IOException, InterruptedException {
-    connect("site1-1", "board", "track/#").close();
-    setBudget("4GiB");
-    publish(createMessage("track/7", "hold"));
-    publishRandomBytes("bulk", 20);
-    publishRandomBytes("track/8", 15);
-    List<String> servers = cluster.getTopology().getServers();
-
-    // The steps of the budget then fill the log before the scan has spilled the matches.
-    servers.forEach(server -> harness.setSyncDelay(server, Duration.ofMillis(700)));
-    setBudget("128MiB");
-    Thread.sleep(15_000);
-    servers.forEach(server -> harness.setSyncDelay(server, Duration.ZERO));
-    for (int count = 0; count < 2; count++) {
-      waitUntilAccepting();
-      publisher.resumePublishing();
-      turnLogOver();
-    }
-    waitUntilAccepting();
-
-    for (String server : servers) {
-      assertThat(cluster.getDirectory().getLogFile(server))
-          .content()
-          .doesNotContain("client board now last only");
-    }
-    try (SessionClient board = connect("site1-1", "board")) {
-      assertThat(board.receivePayloads("hold")).containsExactly("hold");
-    }
-  }
-
-  @Test
   void holderOfASessionThatTheOthersHaveGivenUpIsNamedAndNotAudited() throws IOException {
     String address = cluster.describeServer("site1-1").client();
     assertThat(Main.createCommandLine().execute("log", "set-budget", "--server", address, "512MiB"))
@@ -420,27 +389,6 @@ class AbsentSessionTest {
       }
       client.close();
     }
-  }
-
-  private void setBudget(String size) {
-    for (String server : cluster.getTopology().getServers()) {
-      waitUntil(
-          server + " adopts the budget",
-          () -> !runCommand(server, "log", "set-budget", size).isEmpty());
-    }
-  }
-
-  private void waitUntilAccepting() {
-    waitUntil(
-        "every server is within its budget and accepts sends",
-        () ->
-            cluster.getTopology().getServers().stream()
-                .map(cluster::fetchStatus)
-                .allMatch(
-                    status ->
-                        status.at("/log/usedBytes").asLong()
-                                <= status.at("/log/budgetBytes").asLong()
-                            && status.path("acceptingSends").asBoolean()));
   }
 
   private String drainServer(String server) {
