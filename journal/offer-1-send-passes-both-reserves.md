@@ -15,4 +15,4 @@ So the sends passed both neighbours' limit and their reserve for custody. A send
 **Cost.** A server sends at most half of its best neighbour's offer between two pings, which matters only when all neighbours are nearly full. Servers do not know of each other's sends,
 so several fast publishers at different servers can still pass a reserve together ([K26](K26-waits-without-outcome.md)).
 
-**Test.** `PeerOfferScenarioTest`, of whose five cases three fail without the fix. `DurableBacklogTest` is unchanged.
+**Test.** `PeerOfferScenarioTest`, of whose five cases three fail without the fix. `DurableBacklogTest` is unchanged. With the fix, 60 of 60 warm runs on real servers passed, with a client buffer of 16 MB instead of 2.
