@@ -82,6 +82,7 @@ final class InboundFlow implements PublishSession.Listener {
   private final ArrayDeque<InboundRun> publishedRuns = new ArrayDeque<>(1);
   private final OrderedActions unsentAcks = new OrderedActions();
   private @Nullable MessageId nextUnnamed;
+  private @Nullable MessageId lastNamed;
 
   /** The last name that the client has asked for, which no other client uses meanwhile. */
   private @Nullable ProducerId requestedName;
@@ -538,10 +539,20 @@ final class InboundFlow implements PublishSession.Listener {
       return id;
     }
     ProducerId producer = Objects.requireNonNull(message.producer()).bindToUser(login.getUser());
-    if (kind == Kind.NAMED && !producer.equals(requestedName)) {
+    // While a server is absent a gap is held, and the missing number would then depend on it.
+    if (kind == Kind.NAMED
+        && lastNamed != null
+        && lastNamed.producer().equals(producer)
+        && message.sequence() > lastNamed.sequence() + 1) {
+      throw MqttException.fromRefusal(
+          RefusalReason.SEQUENCE_GAP,
+          "sequence " + message.sequence() + " follows " + lastNamed.sequence());
+    }
+    if (kind == Kind.NAMED && (lastNamed == null || !producer.equals(requestedName))) {
       requestName(message.producer());
     }
-    return new MessageId(producer, message.sequence());
+    lastNamed = new MessageId(producer, message.sequence());
+    return lastNamed;
   }
 
   private void blockUntilRecorded(InboundRun run) {
@@ -569,6 +580,7 @@ final class InboundFlow implements PublishSession.Listener {
    */
   private void verifyInferred(InboundRun run) {
     run.blockCount++;
+    run.markerChecked = true;
     MessageId id = run.first;
     ProducerId marker = createMarker(id.producer()).producer();
     boolean follows = inferredMessages.hasNumber(InboundReceipts.advance(id, -1));
@@ -599,6 +611,33 @@ final class InboundFlow implements PublishSession.Listener {
                   }
                   publishWaitingRuns();
                   listener.onPublishProgress();
+                },
+                executor);
+  }
+
+  /**
+   * Another client can mark the name of an open {@code publishSession}, and a resend can open one
+   * under a marked name. {@code head} then opens a new one, and so passes {@link #verifyInferred}.
+   * One query covers the name's waiting runs.
+   */
+  private void checkMarker(InboundRun head) {
+    head.blockCount++;
+    ProducerId name = head.first.producer();
+    ProducerId marker = createMarker(name).producer();
+    List<InboundRun> runs =
+        waitingRuns.stream().filter(run -> run.first.producer().equals(name)).toList();
+    var _ =
+        services
+            .getLoop()
+            .call(node -> Objects.requireNonNullElse(node.findLastSequence(marker), 0L) > 0)
+            .thenAcceptAsync(
+                marked -> {
+                  if (marked) {
+                    nextInPublishSession = null;
+                  } else {
+                    runs.forEach(run -> run.markerChecked = true);
+                  }
+                  unblock(head);
                 },
                 executor);
   }
@@ -732,6 +771,10 @@ final class InboundFlow implements PublishSession.Listener {
           verifyInferred(run);
           return;
         }
+      }
+      if (run.kind == Kind.INFERRED && !run.marker && !run.markerChecked) {
+        checkMarker(run);
+        return;
       }
       if (run.alternateHeaders != null && run.first.sequence() <= maxRepeatedSequence) {
         findAlternateCopy(run);

@@ -66,6 +66,9 @@ final class InboundRun {
   /** Whether the run has broken an inferred numbering, and has the id that records that. */
   boolean marker;
 
+  /** Whether the marker of the run's inferred name has been read since the run arrived. */
+  boolean markerChecked;
+
   /**
    * Whether an earlier connection may have stored the run under its inferred name or the marker.
    */

@@ -318,14 +318,13 @@ class MqttPublishTest {
         createPublish("a", 1, 1, false),
         createPublish("a", 1, 2, false, "producer", "desk", "sequence", "7"),
         createPublish(
-            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)));
+            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)),
+        createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
     client.receiveReply(PUBACK, 1);
     assertThat(client.receiveReply(PUBACK, 2).get("id"))
         .startsWith(Ids.format(ProducerId.hashName("desk").high()))
         .endsWith(":7");
     client.receiveReply(PUBACK, 3);
-    server.changeNode(node -> node.refusal = RefusalReason.SEQUENCE_GAP);
-    client.send(createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
     client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "sequence_gap");
     Frontier first = Frontier.of(FakeNode.STREAM, 1);
     assertThat(listRuns())

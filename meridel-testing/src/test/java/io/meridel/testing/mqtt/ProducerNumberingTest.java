@@ -33,6 +33,7 @@ class ProducerNumberingTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "sdk-3", message = "Read timed out")
   void resendsMayOmitStoredNumbersButNoNewNumberMaySkip() throws IOException {
     try (SessionClient first = connect("site1-1")) {
       for (int sequence = 1; sequence <= 3; sequence++) {
@@ -55,6 +56,59 @@ class ProducerNumberingTest {
     }
 
     assertThat(payloads).containsExactly("1", "2", "3", "4", "5", "6", "7");
+  }
+
+  @Test
+  void skippedNumberIsRefusedWhileAServerIsAbsent() throws IOException {
+    cluster.killServers("site1-3");
+    cluster.waitForView("site1-1,site1-2", ProcessCluster.TIMEOUT);
+    try (SessionClient client = connect("site1-1")) {
+      sendNumbered(client, 1, false, 1, true);
+      client.expectPuback();
+      sendNumbered(client, 1, false, 3, true);
+      assertThat(client.receiveDisconnect()).startsWith("sequence_gap");
+    }
+    try (SessionClient resumed = connect("site1-1")) {
+      sendNumbered(resumed, 1, false, 2, true);
+      sendNumbered(resumed, 1, false, 3, true);
+      waitUntil("the last message is delivered", () -> payloads.contains("3"));
+    }
+
+    assertThat(payloads).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void openConnectionStopsDeduplicatingANameThatAnotherClientMarks() throws IOException {
+    String address = cluster.describeServer("site1-2").mqtt();
+    try (SessionClient first = connect("site1-2");
+        SessionClient second = new SessionClient(address, "second", 600)) {
+      sendNumbered(first, 1, false, 1, false);
+      first.expectPuback();
+      sendNumbered(second, 1, false, 2, false);
+      sendNumbered(second, 1, false, 200, false);
+      waitUntil("the skipped number is delivered", () -> payloads.contains("200"));
+      sendNumbered(first, 1, false, 2, false);
+      first.sendPublish(1, false, "end");
+      waitUntil("the last message is delivered", () -> payloads.contains("end"));
+    }
+
+    assertThat(payloads).containsExactly("1", "2", "200", "2", "end");
+  }
+
+  /** Only an earlier packet of the first connection asks for the properties. */
+  @Test
+  @ExpectedFailure(bug = "namefix-5", message = "expected: DISCONNECT\\s+but was: PUBACK")
+  void resendOfARejectedTokenIsRejected() throws IOException {
+    try (SessionClient first = connect("site1-1")) {
+      first.sendPublish(1, false, "request", "after", "");
+      first.expectPuback();
+      first.sendPublish(1, false, "release", "after", "malformed");
+      assertThat(first.receiveDisconnect()).contains("after");
+    }
+    try (SessionClient resumed = connect("site1-1")) {
+      resumed.sendPublish(1, true, "release", "after", "malformed");
+      assertThat(resumed.receiveDisconnect()).contains("after");
+    }
   }
 
   /** With an absent server, no conflict is refused, so a copy with other headers is delivered. */

@@ -476,6 +476,61 @@ class QosOrderTest {
         .isEmpty();
   }
 
+  @Test
+  void newMessageBehindResendsUnderAMarkedNameIsDelivered() throws IOException {
+    List<String> payloads = harness.collectPayloads("site1-2", "count");
+    try (Socket crashed = connectMqtt5("site1-1", "desk")) {
+      publishNumbered(crashed, "track", 1, false);
+      sendMqtt5(crashed, createNumbered(2, "yard", 2, false, "start"));
+      expectReply(crashed, PUBREC);
+      cluster.killServers("site1-1");
+    }
+    cluster.waitForView("site1-2,site1-3", TIMEOUT);
+    try (Socket second = connectMqtt5("site1-2", "second")) {
+      publishNumbered(second, "count", 3, false);
+      publishNumbered(second, "count", 200, false);
+    }
+    waitUntil("the skipped number is delivered", () -> payloads.size() == 2);
+    try (Socket resumed = connectMqtt5("site1-2", "desk")) {
+      publishNumbered(resumed, "track", 1, true);
+      sendMqtt5(resumed, createNumbered(2, "yard", 2, true, "start"));
+      expectReply(resumed, PUBREC);
+      publishNumbered(resumed, "count", 3, false);
+      sendMqtt5(resumed, createNumbered(1, "count", 4, false, "end"));
+      expectReply(resumed, PUBACK);
+    }
+    waitUntil("the last message is delivered", () -> payloads.contains("end"));
+
+    assertThat(payloads).containsExactly("hold", "hold", "hold", "end");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "namefix-3", message = "values after the resends")
+  void unnumberedResendDoesNotUndoANamedQos2Message() throws IOException {
+    for (boolean duplicate : List.of(false, true)) {
+      MqttProperties properties = new MqttProperties();
+      properties.add(new MqttProperties.UserProperty("producer", "desk"));
+      properties.add(new MqttProperties.UserProperty("sequence", "1"));
+      properties.add(new MqttProperties.UserProperty("after", ""));
+      try (Socket socket = connectMqtt5("site1-1", "desk")) {
+        sendMqtt5(
+            socket,
+            createRetained(1, 1, duplicate, "hold"),
+            new MqttPublishMessage(
+                new MqttFixedHeader(
+                    MqttMessageType.PUBLISH, duplicate, MqttQoS.EXACTLY_ONCE, true, 0),
+                new MqttPublishVariableHeader("track", 2, properties),
+                Unpooled.copiedBuffer("release", UTF_8)));
+        expectReply(socket, PUBACK);
+        expectReply(socket, PUBREC);
+      }
+    }
+
+    assertThat(listValues(harness.connectClient(harness.createClientOptions("site1-1"))))
+        .as("values after the resends")
+        .containsExactly("release");
+  }
+
   /** Uses one connection of a persistent MQTT 5 session. */
   private void publishNumbered(String topic, int sequence, boolean duplicate) throws IOException {
     try (Socket socket = connectMqtt5("site1-1", "desk")) {
