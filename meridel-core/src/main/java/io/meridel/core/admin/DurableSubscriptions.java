@@ -528,6 +528,7 @@ public final class DurableSubscriptions {
   /** Limits the bytes that each copy may keep. {@code limitBytes} is 0 for no limit. */
   public void setLimit(String name, long limitBytes, Runnable onDurable) {
     checkMember(ErrorCode.CONFLICT);
+    checkReady(name);
     List<DurableCopy> copies = streamCopies(name).toList();
     if (copies.isEmpty()) {
       throw createNotFound(name);

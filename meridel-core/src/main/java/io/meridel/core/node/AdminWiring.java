@@ -44,7 +44,8 @@ record AdminWiring(
             parts.retention.space,
             new AdminWiring(
                 parts.readiness, parts.links, parts.view, parts.publishing, parts.queries),
-            new PauseCatchUp(parts.links, parts.view, parts.readiness, parts.barrier));
+            new PauseCatchUp(
+                parts.context, parts.links, parts.view, parts.readiness, parts.barrier));
     Drain drain =
         new Drain(
             parts.context,

@@ -178,6 +178,62 @@ class DurableStartScenarioTest {
   }
 
   @Test
+  void serverThatHasJustResumedLimitsNoDeletedSubscription() {
+    early.acknowledge(early.attach(AT_LATEST));
+    scenario.runFor(2 * SECOND);
+    Runnable resume = first.pause();
+    scenario.runFor(3 * SECOND);
+    getSubscriptions(second).delete(NAME, SimulatedDurable.CALLER, () -> {});
+    scenario.runFor(3 * SECOND);
+    late.attach(AT_LATEST);
+    resume.run();
+    scenario.runFor(MILLISECOND);
+
+    assertThatThrownBy(() -> getSubscriptions(first).setLimit(NAME, 1 << 20, () -> {}))
+        .hasMessageContaining("catching up");
+    scenario.runFor(5 * SECOND);
+    getSubscriptions(first).setLimit(NAME, 1 << 20, () -> {});
+  }
+
+  @Test
+  void loneServerThatResumesInAMergeDoesNotWaitForTheBacklog() {
+    Runnable heal = scenario.isolate(List.of(first));
+    scenario.runFor(3 * SECOND);
+    early.acknowledge(early.attach(AT_LATEST));
+    SimulatedClient client = simulation.addClient(second);
+    for (int count = 0; count < 60; count++) {
+      client.publish(1, 20_000);
+      scenario.runFor(SECOND / 40);
+    }
+    // The backlog of 1.2 MB takes a minute over either network.
+    scenario.network.setCapacity(first, first, 20_000);
+    scenario.network.setCapacity(first, second, 20_000);
+    heal.run();
+    scenario.runFor(3 * SECOND);
+    Runnable resume = first.pause();
+    scenario.runFor(SECOND);
+    resume.run();
+
+    assertThat(attachAfterPause(createApp(first), AT_LATEST)).isNotNull();
+  }
+
+  @Test
+  void serverWithAStalledDiskDoesNotReportANewNameAsMissing() {
+    SimulatedServer stalled = scenario.getServer("site1-3");
+    Runnable endStall = stalled.stallDisk();
+    scenario.publishAndWait(simulation.addClient(second));
+    scenario.runFor(8 * SECOND);
+    assertThat(late.attach(AT_LATEST)).isNotNull();
+
+    assertThatThrownBy(() -> getSubscriptions(stalled).findIdentity(NAME, SimulatedDurable.CALLER))
+        .hasMessageContaining("catching up");
+    endStall.run();
+    // A disk counts as stalled for up to 2 s after its last slow sync.
+    scenario.runFor(2 * SECOND);
+    assertThat(attachAfterPause(createApp(stalled), AT_LATEST)).isNotNull();
+  }
+
+  @Test
   void loneServerConfirmsNoStartBeforeItCanSeeThatTheClientIsGone() {
     scenario.isolate(List.of(first));
     scenario.runFor(3 * SECOND);
