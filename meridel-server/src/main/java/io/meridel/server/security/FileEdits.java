@@ -157,6 +157,10 @@ public final class FileEdits {
             : initialized ? 0 : Math.max(modifiedAtMillis, change == null ? 0 : change.version);
     if (change != null && change.generation > generation) {
       // It replaces the change of a removed namesake, even one with a higher version.
+      if (!overridden && !edited && changeVersion > editedAtMillis) {
+        // An edit that the namesake's change has replaced precedes all changes from now on.
+        editedAtMillis = Math.min(editedAtMillis, 1);
+      }
       generation = change.generation;
       changeVersion = 0;
     }

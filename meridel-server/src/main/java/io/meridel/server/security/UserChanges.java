@@ -58,7 +58,7 @@ final class UserChanges {
   SequencedMap<String, String> formatAddition(User user) {
     long generation = getGeneration(user.name());
     // A user that is merely unknown here may exist elsewhere, and keeps its subscriptions.
-    if (!mergeUsers().containsKey(user.name())
+    if ((!mergeUsers().containsKey(user.name()) || user.name().equals(keptAdministrator))
         && (isRemoved(user.name()) || edits.isRemovedByEdit(PASSWORD_PREFIX + user.name()))) {
       generation++;
     }

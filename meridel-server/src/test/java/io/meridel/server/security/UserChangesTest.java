@@ -326,6 +326,37 @@ class UserChangesTest {
   }
 
   @Test
+  void replacedEditDoesNotReturnWithAnEarlierAdditionOfANamesake() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    removeAndAddUser(left, CHANGED);
+    List<ConfigEntry> leftEntries = List.copyOf(log);
+    log.clear();
+    right.editFile(EDITED);
+    right.addUser(createUser("namesake", "#"));
+    log.addAll(leftEntries);
+
+    assertThat(right.deliverLog()).containsEntry("crew", CHANGED);
+  }
+
+  @Test
+  void keptAdministratorTakesANewPassword() {
+    User[] users = {createAdministrator("first"), createAdministrator("second")};
+    Server left = new Server("a", users);
+    Server right = new Server("b", users);
+    appendToLog(left.changes.formatRemoval("second"));
+    appendToLog(right.changes.formatRemoval("first"));
+    left.deliverLog();
+    User replacement = User.create("first", Sha256.computeHex("new"), Permissions.ALL);
+
+    left.addUser(replacement);
+
+    assertThat(left.deliverLog())
+        .isEqualTo(right.deliverLog())
+        .isEqualTo(Map.of("first", replacement));
+  }
+
+  @Test
   void concurrentRemovalsKeepOneAdministrator() {
     User[] users = {createAdministrator("first"), createAdministrator("second")};
     Server left = new Server("a", users);
