@@ -10,6 +10,6 @@
 
 **Cost.** sdk-3 is open again.
 
-**Open.** The same cycle forms if the skipped number is the first of its connection, as when a stock client resends it after the DISCONNECT. It did so before that attempt too. No fix was tried, for lack of time, and no test shows it. A lower number would have to omit the held one from its dependencies.
+**Open.** The same cycle forms if the skipped number is the first of its connection, as when a stock client resends it after the DISCONNECT. It did so before that attempt too. No fix was tried, for lack of time. A lower number would have to omit the held one from its dependencies.
 
-**Test.** `ProducerNumberingTest.skippedNumberIsRefusedWhileAServerIsAbsent` fails without the fix.
+**Test.** `ProducerNumberingTest.skippedNumberIsRefusedWhileAServerIsAbsent` fails without the fix. `missingNumberIsDeliveredBehindAResendThatWasHeldForIt` is an expected failure.

@@ -119,6 +119,11 @@ final class SimulatedDurable {
         "all servers list the same copies of " + name,
         30 * SECOND,
         () -> servers.stream().map(this::listHolders).distinct().count() == 1);
+    simulation.waitUntil(
+        "no server refuses durable requests for an earlier pause",
+        30 * SECOND,
+        () ->
+            servers.stream().noneMatch(other -> getSubscriptions(other).isCatchingUpAfterPause()));
     SimulatedServer server = simulation.getEnvironment().drawElement(servers);
     AtomicBoolean deleted = new AtomicBoolean(listHolders(server).isEmpty());
     Runnable request = () -> getSubscriptions(server).delete(name, CALLER, () -> {});

@@ -77,6 +77,27 @@ class ProducerNumberingTest {
     assertThat(payloads).containsExactly("1", "2", "3");
   }
 
+  /** A stock client resends the refused number first, which is then held for the missing one. */
+  @Test
+  @ExpectedFailure(bug = "namefix-1", message = "until the last message is delivered")
+  void missingNumberIsDeliveredBehindAResendThatWasHeldForIt() throws IOException {
+    cluster.killServers("site1-3");
+    cluster.waitForView("site1-1,site1-2", ProcessCluster.TIMEOUT);
+    try (SessionClient client = connect("site1-1")) {
+      sendNumbered(client, 1, false, 1, true);
+      client.expectPuback();
+    }
+    try (SessionClient resumed = connect("site1-1")) {
+      sendNumbered(resumed, 1, true, 3, true);
+      resumed.expectPuback();
+      sendNumbered(resumed, 1, false, 2, true);
+      resumed.expectPuback();
+    }
+    cluster.startServers("site1-3");
+
+    waitUntil("the last message is delivered", () -> payloads.contains("3"));
+  }
+
   @Test
   void openConnectionStopsDeduplicatingANameThatAnotherClientMarks() throws IOException {
     String address = cluster.describeServer("site1-2").mqtt();
