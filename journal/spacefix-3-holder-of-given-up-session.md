@@ -8,6 +8,9 @@
 
 **Fix.** They report both. As at a CONNECT, a server that has given a session up awaits no unreachable one for it, so an abandoned client blocks no retirement there.
 
+**Still open** (endfix-1, from an independent tester of this fix, a model). For that reason the holder is still retired without `--force` once it is stopped. Without the exception, one abandoned client would make every such retirement need `--force`.
+Remembering the last known holder was not tried. No test shows it.
+
 **Cost.** Given-up sessions count towards the 1,500 of an answer. At a server with a new disk, an abandoned session that all others have given up makes the retirement of an unreachable server need `--force`.
 
 **Test.** `AbsentSessionTest.holderOfASessionThatTheOthersHaveGivenUpIsNamedAndNotAudited`.

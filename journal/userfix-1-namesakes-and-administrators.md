@@ -10,6 +10,6 @@
 | userfix-4 | A split left no administrator. One side promoted a user and removed the other administrator, and the other side removed that user. | Only changes to an administrator record the others. | **Open**, and none was tried. |
 | userfix-5 | Both sides removed and added one name. The later addition was deleted by the other side's removal, or lost to its earlier addition. | A generation is a counter, which both sides raise. | **Open**, and none was tried. |
 
-**Cost.** The administrator of userfix-3 is a new user, without the old one's sessions and subscriptions.
+**Cost.** The administrator of userfix-3 is a new user, without the old one's sessions and subscriptions, and so without their unread messages (endfix-2).
 
 **Test.** `UserChangesTest.replacedEditDoesNotReturnWithAnEarlierAdditionOfANamesake` and `keptAdministratorTakesANewPassword`. The open ones have none.
