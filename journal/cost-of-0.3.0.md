@@ -16,3 +16,5 @@ Nor is that of MQTT witnesses or of second copies of durable subscriptions, whic
 The median rate is 2% lower and the CPU time 5% higher. The ranges overlap.
 
 A later comparison with commit f473d661 had more noise than any difference: 168,246, 378,193 and 218,773 msg/s for 0.2.0, against 289,425, 216,852 and 207,786.
+
+With commit 7822bec7, which has the last fixes, the rates were 320,594, 255,508 and 329,766 msg/s, against 313,111, 114,320 and 221,790 for 0.2.0. The host withheld CPU time during the last two runs of 0.2.0, so this shows no loss, and no gain either.
