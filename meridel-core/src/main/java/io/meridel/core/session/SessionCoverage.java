@@ -38,7 +38,10 @@ final class SessionCoverage {
 
   /** Its server lacks the sessions {@code missingKeys}, of which this one has {@code soleKeys}. */
   private record Answer(
-      Set<SessionKey> missingKeys, Set<SessionKey> soleKeys, long receivedAtMicros) {}
+      Set<SessionKey> missingKeys,
+      Set<SessionKey> soleKeys,
+      boolean wasInView,
+      long receivedAtMicros) {}
 
   private final Context context;
   private final Roster roster;
@@ -175,16 +178,20 @@ final class SessionCoverage {
         soleKeys.add(key);
       }
     }
-    answersByServer.put(answer.server(), new Answer(missingKeys, soleKeys, context.getNow()));
+    answersByServer.put(
+        answer.server(),
+        new Answer(missingKeys, soleKeys, environment.isInView(answer.server()), context.getNow()));
     return soleKeys;
   }
 
   void tick() {
+    // A server that restarts on an empty disk can stay connected, but it leaves the view.
     answersByServer
         .entrySet()
         .removeIf(
             entry ->
                 !isCandidate(entry.getKey())
+                    || entry.getValue().wasInView != environment.isInView(entry.getKey())
                     || context.getAge(entry.getValue().receivedAtMicros)
                         > Timing.REQUEST_TIMEOUT_MICROS);
     if (!sessions.hasReadPositions()
