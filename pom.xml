@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.meridel</groupId>
   <artifactId>meridel-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Meridel</name>
   <description>Persistent causal group messaging on extended virtual synchrony</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.meridel</groupId>
     <artifactId>meridel-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meridel-audit</artifactId>
   <description>A recorder and a checker that use only the public interfaces of a cluster</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.meridel</groupId>
     <artifactId>meridel-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>meridel-loadgen</artifactId>
   <description>The load generator</description>

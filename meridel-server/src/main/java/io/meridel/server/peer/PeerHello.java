@@ -28,7 +28,7 @@ public record PeerHello(
     long epoch,
     Lane lane,
     int index) {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int MAX_BYTES = 1024;
   static final int MAX_CONNECTIONS_PER_LANE = 32;
   static final Codec<PeerHello> CODEC = Codec.derive(PeerHello.class);
