@@ -203,7 +203,8 @@ final class OutboundFlow {
     }
     // Behind a message that the client blocks, a write would only delay that of its PUBREC.
     if (!staged.isEmpty() && !staged.getFirst().ready) {
-      recorder.startWriteIfIdle();
+      // A write in flight may lack the message, and its completion does not call this method.
+      recorder.requestWrite();
     }
   }
 

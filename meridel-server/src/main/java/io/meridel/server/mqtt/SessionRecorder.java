@@ -140,7 +140,7 @@ final class SessionRecorder {
     startWriteIfIdle();
   }
 
-  void startWriteIfIdle() {
+  private void startWriteIfIdle() {
     if (!writing && !waitingActions.isEmpty()) {
       writing = true;
       Tasks.post(executor, this::write);

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Order, flow control, sessions and wills on the receiving side. */
@@ -88,6 +89,33 @@ class MqttSubscribeTest {
     // Reports of the cursor are records too.
     assertThat(server.queryNode(FakeNode::getSessionRecordCount) - recordCount)
         .isBetween(pairCount, pairCount * 3 / 2);
+  }
+
+  /** A message that waited for the periodic write would take over 1 s in each round. */
+  @Test
+  @Timeout(20)
+  void qos2MessageThatArrivesDuringAnUnrelatedWriteGetsTheNextWrite() throws Exception {
+    RawMqttClient client = connect(createConnect("a").cleanSession(false));
+    client.subscribe("hold", 2);
+    for (int round = 1; round <= 40; round++) {
+      client.send(createPublish("other", 2, round, false));
+      client.receiveReply(PUBREC, round);
+      int recordCount = server.queryNode(FakeNode::getSessionRecordCount);
+      server.changeNode(node -> node.setConfirmationsPaused(true));
+      client.send(createReply(PUBREL, round));
+      server.waitUntil(
+          "the write is in flight",
+          () -> server.queryNode(FakeNode::getSessionRecordCount) > recordCount);
+      server.deliver("hold");
+      client.expectNoPacket();
+      server.changeNode(node -> node.setConfirmationsPaused(false));
+
+      client.receiveReply(PUBCOMP, round);
+      int packetId = client.receivePublish("hold").variableHeader().packetId();
+      client.send(createReply(PUBREC, packetId));
+      client.receiveReply(PUBREL, packetId);
+      client.send(createReply(PUBCOMP, packetId));
+    }
   }
 
   @Test
