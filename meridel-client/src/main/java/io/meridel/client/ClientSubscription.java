@@ -39,6 +39,8 @@ public final class ClientSubscription implements AutoCloseable {
   private final RepeatedViewFilter views = new RepeatedViewFilter(this::dispatchView);
   private final CompletableFuture<Frontier> started = new CompletableFuture<>();
   private final AtomicInteger queuedEventCount = new AtomicInteger();
+  private final AcknowledgementQueue acknowledgements =
+      new AcknowledgementQueue(this::sendAcknowledgement);
   private volatile Frontier acknowledgedCursor = Frontier.EMPTY;
 
   /** False while {@link #acknowledgedCursor} is a start that the app has given. */
@@ -90,7 +92,8 @@ public final class ClientSubscription implements AutoCloseable {
   /**
    * Stores a durable subscription's cursor. The future completes once that is on the server's disk,
    * and on that of a second copy's server if one is reachable. It fails with {@code NOT_FOUND} if
-   * the subscription was deleted, also if its name is in use again.
+   * the subscription was deleted, also if its name is in use again. Calls during one round trip
+   * share a request, so an app may acknowledge each message.
    */
   public CompletableFuture<@Nullable Void> acknowledge(Token cursor) {
     if (durableName.isEmpty()) {
@@ -101,6 +104,10 @@ public final class ClientSubscription implements AutoCloseable {
     // messages.
     acknowledgedCursor = frontier;
     acknowledged = true;
+    return acknowledgements.addCursor(frontier);
+  }
+
+  private CompletableFuture<@Nullable Void> sendAcknowledgement(Frontier frontier) {
     ServerFrame.DurableAttached attached = Objects.requireNonNull(attachment);
     return Request.sendWithoutResult(
         table,
@@ -119,6 +126,7 @@ public final class ClientSubscription implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    acknowledgements.flush();
     table.cancel(id);
   }
 
