@@ -29,6 +29,14 @@ public final class Deliverer {
   /** Bounds the time until the node handles events again to a few milliseconds. */
   private static final int MAX_RECORDS_PER_CYCLE = 4;
 
+  /**
+   * The backlog that one cycle delivers, in runs. It takes about 1 ms, for which live work waits.
+   */
+  private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 4096;
+
+  /** The fixed cost of a batch, in runs. */
+  private static final int RUNS_PER_BATCH = 16;
+
   private static final int MAX_BATCHES_PER_RECORD = 256;
   private static final int MAX_EXAMINATIONS_PER_CYCLE = 1024;
 
@@ -51,6 +59,8 @@ public final class Deliverer {
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
   private final StreamChanges changes;
+  private int remainingBacklogRunCount;
+  private boolean backlogDeferred;
   private long tickedAt;
   private boolean paused;
   private boolean waitingForSpace;
@@ -197,11 +207,18 @@ public final class Deliverer {
         : null;
   }
 
+  /** Returns whether the last cycle left deliverable backlog to the next. */
+  public boolean hasDeferredBacklog() {
+    return backlogDeferred;
+  }
+
   /**
    * Delivers one batch of each due stream in turn, so that the streams of a backlog advance
-   * together.
+   * together. Live batches, and the backlog that they depend on, have no limit of their own.
    */
   public void runCycle() {
+    remainingBacklogRunCount = MAX_BACKLOG_RUNS_PER_CYCLE;
+    backlogDeferred = false;
     changes.drain(this::onStreamChanged);
     if (context.getAge(tickedAt) >= Links.TICK_INTERVAL) {
       tickedAt = context.getNow();
@@ -226,6 +243,7 @@ public final class Deliverer {
         break;
       }
     }
+    backlogDeferred = scheduler.wakeDeferred();
     if (loss != null || scheduler.hasDue()) {
       context.wakeAt(context.getNow());
     }
@@ -252,7 +270,7 @@ public final class Deliverer {
         count++) {
       HeldQueue queue = scheduler.removeDue();
       HeldQueue.Entry entry = findDeliverable(queue);
-      if (entry != null) {
+      if (entry != null && acquireRuns(queue, entry)) {
         batches.add(state.deliver(entry.header(), entry.lastSequence()));
         if (rule.isLiveTraffic(entry)) {
           liveHeaders.add(entry.header());
@@ -266,6 +284,19 @@ public final class Deliverer {
       }
     }
     return runCount >= MAX_RUNS_PER_RECORD;
+  }
+
+  /** Returns whether this cycle may deliver {@code entry}. Otherwise defers its queue. */
+  private boolean acquireRuns(HeldQueue queue, HeldQueue.Entry entry) {
+    if (!entry.backlog() || rule.isUrgent(queue, entry)) {
+      return true;
+    }
+    if (remainingBacklogRunCount <= 0) {
+      scheduler.defer(queue);
+      return false;
+    }
+    remainingBacklogRunCount -= RUNS_PER_BATCH + entry.header().runs().size();
+    return true;
   }
 
   /**

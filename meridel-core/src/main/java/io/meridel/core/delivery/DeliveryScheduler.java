@@ -31,6 +31,9 @@ final class DeliveryScheduler {
   /** The queues whose next batch is received and has no header in memory. */
   private final Set<HeldQueue> unread = new LinkedHashSet<>();
 
+  /** The queues whose next batch is deliverable and waits for the next cycle. */
+  private final Set<HeldQueue> deferred = new LinkedHashSet<>();
+
   boolean hasDue() {
     return due.size() > 0;
   }
@@ -47,6 +50,18 @@ final class DeliveryScheduler {
       queue.setBlockReason(null);
     }
     due.add(queue);
+  }
+
+  void defer(HeldQueue queue) {
+    deferred.add(queue);
+  }
+
+  /** Makes the deferred queues due in their previous order, and returns whether there were any. */
+  boolean wakeDeferred() {
+    boolean found = !deferred.isEmpty();
+    List.copyOf(deferred).forEach(this::wake);
+    deferred.clear();
+    return found;
   }
 
   void block(HeldQueue queue, DeliveryRule.BlockReason blockReason) {
@@ -92,6 +107,7 @@ final class DeliveryScheduler {
 
   void cancel(HeldQueue queue) {
     due.remove(queue);
+    deferred.remove(queue);
     retried.remove(queue);
     requesting.remove(queue);
     unread.remove(queue);

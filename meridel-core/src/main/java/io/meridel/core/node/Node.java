@@ -40,6 +40,9 @@ public interface Node {
   /** Runs due timers, sends coalesced frames and commits the log. Returns the next deadline. */
   long runCycle();
 
+  /** Returns whether the last cycle left backlog to the next, which should then start at once. */
+  boolean hasDeferredBacklog();
+
   /** Returns the random id of this start of the server, which the transport tells each peer. */
   long getIncarnation();
 

@@ -113,6 +113,11 @@ public final class ProtocolNode implements Node {
     return context.getExternalDeadline();
   }
 
+  @Override
+  public boolean hasDeferredBacklog() {
+    return parts.deliverer.hasDeferredBacklog();
+  }
+
   private void tick() {
     parts.syncQueue.tick();
     parts.links.tick(describeState());

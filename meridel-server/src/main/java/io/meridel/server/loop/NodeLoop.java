@@ -243,7 +243,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
     tasks.runTasks();
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);
-    backlogged = tasks.finishCycle();
+    backlogged = tasks.finishCycle() || node.hasDeferredBacklog();
     return deadlineMicros;
   }
 

@@ -10,11 +10,11 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  * <p>A cycle runs all waiting control tasks, whose producers coalesce them, and then data tasks for
  * a bounded time. So heartbeats and disk completions wait for one cycle at most. The time for data
  * is at least that of the previous cycle's other work, which leaves it half of a saturated thread.
- * Backlog tasks get the part of that time that data leaves, and at least a quarter of it.
+ * Backlog tasks then run for 1 ms, so their share falls as live work lengthens the cycle.
  */
 public final class TaskScheduler {
   static final long MIN_DATA_SLICE_MICROS = 10_000;
-  private static final int MIN_BACKLOG_SLICE_DIVISOR = 4;
+  static final long BACKLOG_SLICE_MICROS = 1000;
   private static final int QUEUE_CHUNK_SIZE = 256;
 
   private record Task(Runnable action, long queuedMicros) {}
@@ -82,8 +82,7 @@ public final class TaskScheduler {
       dataTasks.remove().action().run();
       dataMicros = clockMicros.getAsLong() - startMicros;
     }
-    long endMicros =
-        Math.max(dataSliceMicros, dataMicros + dataSliceMicros / MIN_BACKLOG_SLICE_DIVISOR);
+    long endMicros = dataMicros + BACKLOG_SLICE_MICROS;
     for (; dueBacklogCount > 0 && dataMicros < endMicros; dueBacklogCount--) {
       backlogTasks.remove().action().run();
       dataMicros = clockMicros.getAsLong() - startMicros;

@@ -36,7 +36,7 @@ class NodeLoopTest {
               if (method.getName().equals("setTime")) {
                 clockUpdateCount.incrementAndGet();
               }
-              return Long.MAX_VALUE;
+              return method.getReturnType() == boolean.class ? (Object) false : Long.MAX_VALUE;
             });
   }
 }

@@ -1,5 +1,6 @@
 package io.meridel.server.loop;
 
+import static io.meridel.server.loop.TaskScheduler.BACKLOG_SLICE_MICROS;
 import static io.meridel.server.loop.TaskScheduler.MIN_DATA_SLICE_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,11 +35,11 @@ class TaskSchedulerTest {
   }
 
   @Test
-  void backlogTakesWhatDataLeavesAndIsNeverStarved() {
+  void backlogGetsOneSliceInEachCycleAfterTheData() {
     for (int index = 0; index < 100; index++) {
       scheduler.addBacklogTask(
           () -> {
-            nowMicros += TASK_MICROS;
+            nowMicros += BACKLOG_SLICE_MICROS / 2;
             executed.add("backlog");
           });
     }
@@ -46,8 +47,8 @@ class TaskSchedulerTest {
     addDataTasks(2);
 
     assertThat(scheduler.startCycle()).isZero();
-    assertThat(scheduler.computeBacklogDelayMicros()).isEqualTo(MIN_DATA_SLICE_MICROS);
-    assertThat(runCycle(0)).containsExactly("data", "data", "backlog");
+    assertThat(scheduler.computeBacklogDelayMicros()).isEqualTo(BACKLOG_SLICE_MICROS);
+    assertThat(runCycle(0)).containsExactly("data", "data", "backlog", "backlog");
   }
 
   private void addDataTasks(int count) {

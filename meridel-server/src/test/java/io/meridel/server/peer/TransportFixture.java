@@ -148,6 +148,9 @@ final class TransportFixture implements AutoCloseable {
                 case "runCycle" -> {
                   return Long.MAX_VALUE;
                 }
+                case "hasDeferredBacklog" -> {
+                  return false;
+                }
                 case "getIncarnation" -> {
                   return incarnation;
                 }

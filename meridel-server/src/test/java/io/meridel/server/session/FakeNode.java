@@ -158,7 +158,7 @@ public final class FakeNode {
                     yield Long.MAX_VALUE;
                   }
                   case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
-                  case "hasDeliveredRuns" -> false;
+                  case "hasDeliveredRuns", "hasDeferredBacklog" -> false;
                   case "isServing" -> true;
                   case "findLastSequence" ->
                       runs.stream()

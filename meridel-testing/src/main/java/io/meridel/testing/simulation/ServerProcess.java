@@ -309,9 +309,10 @@ final class ServerProcess implements NodeListener {
       delivered = false;
       List.copyOf(deliveryHooks).forEach(Runnable::run);
     }
-    tasks.finishCycle();
+    boolean backlogged = tasks.finishCycle() || running.hasDeferredBacklog();
     nextCycleMicros =
-        environment.getNowMicros() + cluster.settings().cpuModel.minCycleIntervalMicros();
+        environment.getNowMicros()
+            + (backlogged ? 0 : cluster.settings().cpuModel.minCycleIntervalMicros());
     long cycleMicros = cpu.finishCycle();
     if (cycleMicros > 0) {
       scheduleCycleEnd(cycleMicros);
