@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that the comparison and the merge benchmark share. */
+/** The options that the benchmarks of a cluster share. */
 public final class CommonOptions {
   @Option(
       names = "--dir",

@@ -22,8 +22,8 @@ interface App extends AutoCloseable {
   /** Connects apps in one protocol. */
   interface Connector {
     /**
-     * Connects to the first of {@code addresses}. {@code receiver} borrows each payload on {@code
-     * subject}, on one thread at a time.
+     * Connects to the first of {@code addresses}; the others are for a failover. {@code receiver}
+     * borrows each payload on {@code subject}, on one thread at a time.
      */
     App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver);
   }

@@ -2,6 +2,7 @@ package io.meridel.benchmarks.clients;
 
 import io.meridel.benchmarks.ChildProcesses;
 import io.meridel.benchmarks.Cleanup;
+import io.meridel.benchmarks.CommonOptions;
 import io.meridel.command.CommandException;
 import io.meridel.command.Polling;
 import io.meridel.devcluster.ClusterSpec;
@@ -16,8 +17,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +26,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -39,12 +42,9 @@ public final class ClientsCommand implements Callable<Integer> {
   private static final int SERVER_COUNT = 3;
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final long MAX_SUSTAINED_P99_MICROS = 1_000_000;
+  private static final long MAX_SUSTAINED_P99_MILLIS = 1000;
 
-  @Option(
-      names = "--dir",
-      description = "A directory on the file system to measure. Default: ${DEFAULT-VALUE}.")
-  Path parentDirectory = Path.of("/var/tmp");
+  @Mixin CommonOptions common = new CommonOptions();
 
   @Option(
       names = "--system",
@@ -59,7 +59,7 @@ public final class ClientsCommand implements Callable<Integer> {
   @Option(
       names = "--crash",
       description =
-          "Kill one server a quarter into the first rate. Only the apps of --system sessions move to another.")
+          "Kill one server a quarter into the first rate. The apps of --system native and sessions move to another.")
   boolean crash;
 
   @Option(names = "--apps", description = "Connections in all. Default: ${DEFAULT-VALUE}.")
@@ -88,11 +88,43 @@ public final class ClientsCommand implements Callable<Integer> {
       description = "Random bytes a message. Default: ${DEFAULT-VALUE}.")
   int payloadBytes = 2048;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A Meridel server setting.")
-  Map<String, String> settings = new LinkedHashMap<>();
-
   @Option(names = "--mosquitto", description = "The broker's program. Default: ${DEFAULT-VALUE}.")
   Path mosquittoProgram = Path.of("/usr/sbin/mosquitto");
+
+  private final List<Trial> trials = new ArrayList<>();
+
+  /** One rate of one system. The latencies are those of the received messages. */
+  record Trial(
+      String system,
+      int appCount,
+      long offeredPerSecond,
+      double p50Ms,
+      double p99Ms,
+      double serverCpuMicrosPerMessage,
+      double appCpuMicrosPerMessage,
+      long refusedCount,
+      long missingCount,
+      long misorderedCount) {
+    boolean hasFailedMessages() {
+      return refusedCount > 0 || missingCount != 0 || misorderedCount > 0;
+    }
+
+    String formatRow() {
+      return String.format(
+          Locale.ROOT,
+          "%-9s %5d %8d %8.1f %8.1f %18.1f %15.1f %8d %8d %11d",
+          system,
+          appCount,
+          offeredPerSecond,
+          p50Ms,
+          refusedCount + missingCount > 0 ? Double.POSITIVE_INFINITY : p99Ms,
+          serverCpuMicrosPerMessage,
+          appCpuMicrosPerMessage,
+          refusedCount,
+          missingCount,
+          misorderedCount);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -105,11 +137,10 @@ public final class ClientsCommand implements Callable<Integer> {
       throw new CommandException("--qos " + qos + " must be 1 or 2");
     }
     System.out.println(
-        "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  refused  missing  misordered");
+        "system     apps    msg/s   p50 ms   p99 ms  server CPU us/msg  app CPU us/msg  refused  missing  misordered");
     boolean correct = true;
     for (String system : systems) {
-      Path directory =
-          Files.createTempDirectory(parentDirectory.toAbsolutePath(), "meridel-benchmark-");
+      Path directory = common.createRunDirectory();
       try (Cleanup _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
           IoThreads io = new IoThreads(Math.min(8, Runtime.getRuntime().availableProcessors()))) {
         MqttApp.Options options = new MqttApp.Options(qos, system.equals("sessions"));
@@ -129,6 +160,7 @@ public final class ClientsCommand implements Callable<Integer> {
             };
       }
     }
+    common.writeJson(Map.of("trials", trials));
     return correct ? 0 : 1;
   }
 
@@ -146,8 +178,8 @@ public final class ClientsCommand implements Callable<Integer> {
                 SERVER_COUNT,
                 LinkSettings.UNIMPAIRED,
                 false,
-                Map.copyOf(settings),
-                List.of(),
+                Map.copyOf(common.settings),
+                List.copyOf(common.jvmOptions),
                 Map.of()));
     try (Cleanup _ = new Cleanup(cluster::stop)) {
       cluster.waitForView("site1", START_TIMEOUT);
@@ -202,7 +234,9 @@ public final class ClientsCommand implements Callable<Integer> {
 
   private boolean measure(
       String system, App.Connector connector, List<String> addresses, List<ProcessHandle> servers) {
-    try (RingLoad load = new RingLoad(connector, addresses, appCount, crash && qos == 1)) {
+    try (RingLoad load =
+        new RingLoad(
+            connector, addresses, appCount, crash && qos == 1 && !system.equals("native"))) {
       RingLoad.Result warmUp =
           load.run(Math.max(1, rates.getFirst() / 2), warmUpDuration, payloadBytes);
       long refusedCount = warmUp.refusedCount();
@@ -212,31 +246,33 @@ public final class ClientsCommand implements Callable<Integer> {
         CompletableFuture.delayedExecutor(duration.toMillis() / 4, TimeUnit.MILLISECONDS)
             .execute(servers.getFirst()::destroyForcibly);
       }
+      List<ProcessHandle> appProcesses = List.of(ProcessHandle.current());
       for (long rate : rates) {
+        long appCpuMicrosBefore = sumCpuMicros(appProcesses);
         long cpuMicrosBefore = sumCpuMicros(survivors);
         RingLoad.Result result = load.run(rate, duration, payloadBytes);
         refusedCount += result.refusedCount();
         misorderedCount += result.misorderedCount();
-        long p99Micros = result.latencyMicros().getValueAtPercentile(99);
-        System.out.printf(
-            Locale.ROOT,
-            "%-9s %5d %8d %8.1f %8.1f %18.1f %8d %8d %11d%n",
-            system,
-            appCount,
-            rate,
-            result.latencyMicros().getValueAtPercentile(50) / 1e3,
-            result.refusedCount() + result.missingCount() > 0
-                ? Double.POSITIVE_INFINITY
-                : p99Micros / 1e3,
-            (double) (sumCpuMicros(survivors) - cpuMicrosBefore)
-                / result.latencyMicros().getTotalCount(),
-            refusedCount,
-            result.missingCount(),
-            misorderedCount);
-        if (refusedCount > 0 || result.missingCount() != 0 || misorderedCount > 0) {
+        Histogram latencyMicros = result.latencyMicros();
+        double receivedCount = Math.max(1, latencyMicros.getTotalCount());
+        Trial trial =
+            new Trial(
+                system,
+                appCount,
+                rate,
+                latencyMicros.getValueAtPercentile(50) / 1e3,
+                latencyMicros.getValueAtPercentile(99) / 1e3,
+                (sumCpuMicros(survivors) - cpuMicrosBefore) / receivedCount,
+                (sumCpuMicros(appProcesses) - appCpuMicrosBefore) / receivedCount,
+                refusedCount,
+                result.missingCount(),
+                misorderedCount);
+        trials.add(trial);
+        System.out.println(trial.formatRow());
+        if (trial.hasFailedMessages()) {
           return false;
         }
-        if (p99Micros > MAX_SUSTAINED_P99_MICROS) {
+        if (trial.p99Ms() > MAX_SUSTAINED_P99_MILLIS) {
           break;
         }
       }

@@ -21,7 +21,7 @@ record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean ha
   static App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver) {
     MeridelClient client =
         MeridelClient.connect(
-            new ClientOptions(addresses.getFirst()).setThreadFactory(Thread.ofVirtual().factory()));
+            new ClientOptions(addresses).setThreadFactory(Thread.ofVirtual().factory()));
     client.subscribe(
         new SubscriptionOptions().addFilter(subject).setBorrowMessages(true),
         message -> receiver.accept(message.getPayloadView()));
