@@ -123,8 +123,8 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
 
   @Override
   public synchronized String getOwner(String user) {
-    long generation = changes.getGeneration(user);
-    return generation == 0 ? user : user + GENERATION_SEPARATOR + generation;
+    long ownerNumber = changes.getOwnerNumber(user);
+    return ownerNumber == 0 ? user : user + GENERATION_SEPARATOR + ownerNumber;
   }
 
   @Override
@@ -133,11 +133,11 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
     String user = Authenticator.parseUser(owner);
     // A cluster that had no security accepted any name, but no generation.
     String suffix = owner.substring(user.length());
-    long generation = suffix.matches(".[0-9]{1,18}") ? Long.parseLong(suffix.substring(1)) : 0;
-    if (current == null || generation != changes.getGeneration(user)) {
-      return generation < changes.getGeneration(user);
+    long ownerNumber = suffix.matches(".[0-9]{1,18}") ? Long.parseLong(suffix.substring(1)) : 0;
+    if (ownerNumber != changes.getOwnerNumber(user)) {
+      return ownerNumber <= changes.getHighestOwnerNumber(user);
     }
-    return !current.containsKey(user) && (caughtUp || changes.isRemoved(user));
+    return current != null && !current.containsKey(user) && (caughtUp || changes.isRemoved(user));
   }
 
   @Override
@@ -161,7 +161,7 @@ public final class ReloadingAuthenticator implements Authenticator, AutoCloseabl
 
   /** Returns the replicated entries that add or replace {@code user}. */
   public synchronized SequencedMap<String, String> formatAddition(User user) {
-    return changes.formatAddition(user);
+    return changes.formatAddition(user, System.currentTimeMillis());
   }
 
   public synchronized SequencedMap<String, String> formatPermissions(User user) {

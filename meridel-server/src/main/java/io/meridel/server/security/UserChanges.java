@@ -3,7 +3,9 @@ package io.meridel.server.security;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.security.UsersFile.User;
 import io.meridel.wire.ControlRecord.ConfigEntry;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,13 +39,22 @@ final class UserChanges {
     long getGeneration() {
       return Objects.requireNonNullElse(change.generation(), 0L);
     }
+
+    long getOwnerNumber() {
+      return Objects.requireNonNullElse(change.ownerNumber(), getGeneration());
+    }
   }
+
+  /** One of the users that have had a name. See {@link UserChange}. */
+  private record Identity(String name, long generation, long ownerNumber) {}
 
   private final FileEdits edits;
   private final Map<String, Delivered> deliveredByEntryKey = new HashMap<>();
 
   /** The changes of each user's present generation, by key without the generation. */
   private final Map<String, Delivered> changesByKey = new HashMap<>();
+
+  private final Map<String, Long> highestOwnerNumberByName = new HashMap<>();
 
   private Map<String, User> fileUsers = Map.of();
   private long modifiedAtMillis;
@@ -55,36 +66,31 @@ final class UserChanges {
   }
 
   /** Returns the entries that add or replace {@code user}. */
-  SequencedMap<String, String> formatAddition(User user) {
-    long generation = getGeneration(user.name());
+  SequencedMap<String, String> formatAddition(User user, long wallMillis) {
+    String name = user.name();
+    Identity identity = getIdentity(name);
     // A user that is merely unknown here may exist elsewhere, and keeps its subscriptions.
-    if ((!mergeUsers().containsKey(user.name()) || user.name().equals(keptAdministrator))
-        && (isRemoved(user.name()) || edits.isRemovedByEdit(PASSWORD_PREFIX + user.name()))) {
-      generation++;
+    if ((!mergeUsers().containsKey(name) || name.equals(keptAdministrator))
+        && (isRemoved(name) || edits.isRemovedByEdit(PASSWORD_PREFIX + name))) {
+      identity =
+          new Identity(
+              name, Math.max(identity.generation + 1, wallMillis), getHighestOwnerNumber(name) + 1);
     }
-    SequencedMap<String, String> entries = formatPermissions(user, generation);
-    entries.put(
-        formatEntryKey(PASSWORD_PREFIX, user.name(), generation),
-        formatChange(user.name(), user, generation, false));
+    SequencedMap<String, String> entries = formatPermissions(identity, user);
+    entries.putAll(formatEntry(PASSWORD_PREFIX, identity, user, false));
     return entries;
   }
 
   SequencedMap<String, String> formatPermissions(User user) {
-    return formatPermissions(user, getGeneration(user.name()));
+    return formatPermissions(getIdentity(user.name()), user);
   }
 
-  private SequencedMap<String, String> formatPermissions(User user, long generation) {
-    String change = formatChange(user.name(), user, generation, !user.getPermissions().admin());
-    return new LinkedHashMap<>(
-        Map.of(formatEntryKey(PERMISSIONS_PREFIX, user.name(), generation), change));
+  private SequencedMap<String, String> formatPermissions(Identity identity, User user) {
+    return formatEntry(PERMISSIONS_PREFIX, identity, user, !user.getPermissions().admin());
   }
 
   SequencedMap<String, String> formatRemoval(String name) {
-    long generation = getGeneration(name);
-    return new LinkedHashMap<>(
-        Map.of(
-            formatEntryKey(REMOVAL_PREFIX, name, generation),
-            formatChange(name, null, generation, true)));
+    return formatEntry(REMOVAL_PREFIX, getIdentity(name), null, true);
   }
 
   /** Returns false if {@code entry} changes no user. */
@@ -95,6 +101,9 @@ final class UserChanges {
       Delivered delivered =
           new Delivered(name, JsonFiles.parse(entry.value(), UserChange.class), entry.version());
       deliveredByEntryKey.put(key, delivered);
+      if (!key.startsWith(PERMISSIONS_PREFIX)) {
+        highestOwnerNumberByName.merge(name, delivered.getOwnerNumber(), Math::max);
+      }
       // An addition stores its permissions first, and they wait for its password.
       long generation =
           key.startsWith(PERMISSIONS_PREFIX)
@@ -132,9 +141,25 @@ final class UserChanges {
     edits.completeRead();
   }
 
-  long getGeneration(String name) {
+  /** Returns the {@link UserChange#ownerNumber} of the present user with {@code name}. */
+  long getOwnerNumber(String name) {
+    return getIdentity(name).ownerNumber;
+  }
+
+  /** Returns the highest number of any user with {@code name} whose addition is delivered. */
+  long getHighestOwnerNumber(String name) {
+    return highestOwnerNumberByName.getOrDefault(name, 0L);
+  }
+
+  private long getGeneration(String name) {
+    return getIdentity(name).generation;
+  }
+
+  private Identity getIdentity(String name) {
     Delivered password = changesByKey.get(PASSWORD_PREFIX + name);
-    return password == null ? 0 : password.getGeneration();
+    return password == null
+        ? new Identity(name, 0, 0)
+        : new Identity(name, password.getGeneration(), password.getOwnerNumber());
   }
 
   /** Returns whether the log has the removal of the present generation of {@code name}. */
@@ -177,9 +202,10 @@ final class UserChanges {
   }
 
   /**
-   * Concurrent changes can each rely on an administrator that another one removes. The latest of
-   * them has no effect while no administrator exists. A change that relied on a user who then left
-   * the file is not among them, so an edit never revives anyone.
+   * Concurrent changes can each rely on an administrator that another one removes or demotes, which
+   * makes a cycle. The latest of them that takes a right to administer has no effect while no
+   * administrator exists. A change that relied on a user who then left the file is not among them,
+   * so an edit never revives anyone.
    */
   private void keepAdministrator(Map<String, User> users) {
     Map<String, Delivered> cycle =
@@ -199,6 +225,7 @@ final class UserChanges {
           cycle.values().removeIf(next -> !names.containsAll(next.change.otherAdministrators()));
     }
     cycle.values().stream()
+        .filter(next -> next.change.administrator() != null && isOnCycle(next, cycle))
         .filter(next -> next.change.user() == null || users.containsKey(next.name))
         .max(Comparator.comparingLong(Delivered::version).thenComparing(Delivered::name))
         .ifPresent(
@@ -207,6 +234,19 @@ final class UserChanges {
               users.merge(latest.name, administrator, UserChanges::combine);
               keptAdministrator = latest.name;
             });
+  }
+
+  /** Returns whether the changes that {@code start} relies on rely on its user in turn. */
+  private static boolean isOnCycle(Delivered start, Map<String, Delivered> changesByName) {
+    Set<String> reached = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(start.change.otherAdministrators());
+    while (!pending.isEmpty()) {
+      String name = pending.remove();
+      if (reached.add(name)) {
+        pending.addAll(Objects.requireNonNull(changesByName.get(name)).change.otherAdministrators());
+      }
+    }
+    return reached.contains(start.name);
   }
 
   private @Nullable Delivered findDelivered(String prefix, String name, long generation) {
@@ -246,22 +286,35 @@ final class UserChanges {
     edits.observe(key, hash, modifiedAtMillis, change);
   }
 
-  private String formatChange(String name, @Nullable User user, long generation, boolean demotes) {
+  private SequencedMap<String, String> formatEntry(
+      String prefix, Identity identity, @Nullable User user, boolean demotes) {
+    String name = identity.name;
     Map<String, User> users = mergeUsers();
-    User previous = users.get(name);
-    boolean removesAdministrator = demotes && previous != null && previous.getPermissions().admin();
-    Stream<User> others = removesAdministrator ? users.values().stream() : Stream.empty();
-    return JsonFiles.formatLine(
+    Stream<User> others = demotes ? users.values().stream() : Stream.empty();
+    UserChange change =
         new UserChange(
             hashEntry(fileUsers.get(name)),
             getPasswordHash(fileUsers.get(name)),
             user,
-            generation,
-            removesAdministrator ? previous : null,
+            identity.generation,
+            identity.ownerNumber,
+            demotes ? findAsAdministrator(users.get(name)) : null,
             others
                 .filter(other -> other.getPermissions().admin() && !other.name().equals(name))
                 .map(User::name)
-                .toList()));
+                .toList());
+    return new LinkedHashMap<>(
+        Map.of(formatEntryKey(prefix, name, identity.generation), JsonFiles.formatLine(change)));
+  }
+
+  /** Returns {@code user} with the permissions that it last had as an administrator, or null. */
+  private @Nullable User findAsAdministrator(@Nullable User user) {
+    if (user == null || user.getPermissions().admin()) {
+      return user;
+    }
+    Delivered demotion = changesByKey.get(PERMISSIONS_PREFIX + user.name());
+    User administrator = demotion == null ? null : demotion.change.administrator();
+    return administrator == null ? null : combine(user, administrator);
   }
 
   private static User combine(User withPassword, User withPermissions) {

@@ -73,7 +73,11 @@ class UserChangesTest {
     }
 
     void addUser(User user) {
-      appendToLog(changes.formatAddition(user));
+      applyChange(changes.formatAddition(user, nowMillis));
+    }
+
+    void applyChange(Map<String, String> entries) {
+      appendToLog(entries);
       deliverLog();
     }
   }
@@ -180,14 +184,14 @@ class UserChangesTest {
   void onlyAnAdditionAfterARemovalChangesTheGeneration() {
     Server server = new Server("a", IN_FILE);
     server.addUser(CHANGED);
-    assertThat(server.changes.getGeneration("crew")).isZero();
+    assertThat(server.changes.getOwnerNumber("crew")).isZero();
     appendToLog(server.changes.formatRemoval("crew"));
     server.deliverLog();
     server.addUser(CHANGED);
-    long generation = server.changes.getGeneration("crew");
+    long generation = server.changes.getOwnerNumber("crew");
     server.addUser(EDITED);
 
-    assertThat(new Server("b", IN_FILE).changes.getGeneration("crew"))
+    assertThat(new Server("b", IN_FILE).changes.getOwnerNumber("crew"))
         .isEqualTo(generation)
         .isNotZero();
   }
@@ -197,15 +201,15 @@ class UserChangesTest {
     new Server("a", IN_FILE);
     Server lacking = new Server("b");
     lacking.addUser(CHANGED);
-    assertThat(lacking.changes.getGeneration("crew")).isZero();
+    assertThat(lacking.changes.getOwnerNumber("crew")).isZero();
 
     appendToLog(lacking.changes.formatRemoval("crew"));
     Server left = new Server("left");
     Server right = new Server("right");
     left.addUser(CHANGED);
-    long generation = left.changes.getGeneration("crew");
+    long generation = left.changes.getOwnerNumber("crew");
     right.addUser(EDITED);
-    assertThat(right.changes.getGeneration("crew"))
+    assertThat(right.changes.getOwnerNumber("crew"))
         .as("added on both sides")
         .isEqualTo(generation)
         .isNotZero();
@@ -216,7 +220,7 @@ class UserChangesTest {
     Server server = new Server("a", IN_FILE);
     server.editFile();
     server.addUser(CHANGED);
-    assertThat(server.changes.getGeneration("crew")).isNotZero();
+    assertThat(server.changes.getOwnerNumber("crew")).isNotZero();
   }
 
   @Test
@@ -288,10 +292,10 @@ class UserChangesTest {
     Server left = new Server("a", IN_FILE);
     Server right = new Server("b", IN_FILE);
     removeAndAddUser(left, CHANGED);
-    appendToLog(right.changes.formatAddition(createUser("namesake", "#")));
+    appendToLog(right.changes.formatAddition(createUser("namesake", "#"), nowMillis));
 
     assertUsersInAnyOrder(Map.of("crew", CHANGED), left, right);
-    assertThat(right.changes.getGeneration("crew")).isOne();
+    assertThat(right.changes.getOwnerNumber("crew")).isOne();
   }
 
   @Test
@@ -377,6 +381,94 @@ class UserChangesTest {
     server.deliverLog();
 
     assertThat(server.editFile(users[1])).isEmpty();
+  }
+
+  @Test
+  void removalOfAUserThatTheOtherSidePromotedKeepsOneAdministrator() {
+    User first = createAdministrator("first");
+    Server left = new Server("a", first, IN_FILE);
+    Server right = new Server("b", first, IN_FILE);
+    runInSplit(
+        () -> {
+          left.applyChange(left.changes.formatPermissions(createAdministrator("crew")));
+          left.applyChange(left.changes.formatRemoval("first"));
+        },
+        () -> right.applyChange(right.changes.formatRemoval("crew")));
+
+    assertThat(left.deliverLog()).isEqualTo(right.deliverLog()).isEqualTo(Map.of("first", first));
+  }
+
+  @Test
+  void administratorIsKeptThroughFurtherChangesAndNoFormerOneReturns() {
+    User first = createAdministrator("first");
+    User[] users = {first, createAdministrator("former"), IN_FILE};
+    Server left = new Server("a", users);
+    left.applyChange(left.changes.formatPermissions(demote(users[1], "old/#")));
+    Server right = new Server("b", users);
+    runInSplit(
+        () -> {
+          left.applyChange(left.changes.formatPermissions(createAdministrator("crew")));
+          left.applyChange(left.changes.formatPermissions(demote(first, "track/#")));
+          left.applyChange(left.changes.formatRemoval("first"));
+        },
+        () -> {
+          right.applyChange(right.changes.formatRemoval("crew"));
+          right.applyChange(right.changes.formatPermissions(demote(users[1], "new/#")));
+        });
+
+    assertThat(left.deliverLog())
+        .isEqualTo(right.deliverLog())
+        .isEqualTo(Map.of("first", first, "former", demote(users[1], "new/#")));
+  }
+
+  @Test
+  void additionOutlastsTheRemovalOfANamesakeThatTheOtherSideAdded() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    runInSplit(
+        () -> {
+          removeAndAddUser(left, EDITED);
+          left.applyChange(left.changes.formatRemoval("crew"));
+        },
+        () -> removeAndAddUser(right, CHANGED));
+
+    assertUsersInAnyOrder(Map.of("crew", CHANGED), left, right);
+    assertThat(left.changes.getOwnerNumber("crew")).isOne();
+  }
+
+  @Test
+  void laterAdditionReplacesOneThatFollowsMoreRemovals() {
+    Server left = new Server("a", IN_FILE);
+    Server right = new Server("b", IN_FILE);
+    runInSplit(
+        () -> {
+          removeAndAddUser(left, EDITED);
+          removeAndAddUser(left, EDITED);
+        },
+        () -> removeAndAddUser(right, CHANGED));
+
+    assertUsersInAnyOrder(Map.of("crew", CHANGED), left, right);
+    assertThat(left.changes.getOwnerNumber("crew")).isOne();
+    removeAndAddUser(right, EDITED);
+    assertThat(right.changes.getOwnerNumber("crew")).as("no earlier user's number").isEqualTo(3);
+  }
+
+  /** Runs the changes of two sides in turn. The log then has both, and neither side the other's. */
+  private void runInSplit(Runnable leftChanges, Runnable rightChanges) {
+    int commonCount = log.size();
+    leftChanges.run();
+    List<ConfigEntry> leftEntries = List.copyOf(log.subList(commonCount, log.size()));
+    log.subList(commonCount, log.size()).clear();
+    rightChanges.run();
+    List<ConfigEntry> rightEntries = List.copyOf(log.subList(commonCount, log.size()));
+    log.addAll(leftEntries);
+    // The left side continues after as many entries as it has delivered.
+    log.addAll(rightEntries);
+  }
+
+  private static User demote(User user, String filter) {
+    return User.create(
+        user.name(), user.passwordSha256(), new Permissions(false, List.of(filter), List.of()));
   }
 
   private void removeAndAddUser(Server server, User user) {
