@@ -104,9 +104,11 @@ public final class DurableSubscriptions {
   /** What an acknowledgement is for. Both sides of a split can give one identity other filters. */
   public record Target(DurableIdentity identity, long filtersHash, Frontier skipped) {}
 
+  /** {@code isFirst}: the client means whichever subscription has the name. */
   private record Attached(
       Attachment attachment,
       Resumption resumption,
+      boolean isFirst,
       Frontier acknowledgedCursor,
       @Nullable Frontier readCursor) {
     /** {@code readCursor} is where the client reads from, and is null until the confirmation. */
@@ -118,6 +120,7 @@ public final class DurableSubscriptions {
       return new Attached(
           attachment,
           new Resumption(resumption.identity(), resumption.attachmentNumber(), skipped, false),
+          isFirst,
           acknowledgedCursor,
           cursor);
     }
@@ -142,6 +145,10 @@ public final class DurableSubscriptions {
       boolean mayResume) {
     @Nullable DurableIdentity getIdentity() {
       return resumption == null ? null : resumption.identity();
+    }
+
+    boolean isFirst() {
+      return resumption == null && !mayResume;
     }
 
     Frontier getAcknowledgedCursor() {
@@ -296,6 +303,7 @@ public final class DurableSubscriptions {
     List<DurableCopy> matching =
         known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
     if (matching.isEmpty() && !known.isEmpty()) {
+      checkReady(name);
       throw AdminException.createConflict(
           formatPinName(name)
               + " has the filters "
@@ -341,10 +349,10 @@ public final class DurableSubscriptions {
     Resumption next =
         new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
     attachmentsByName.put(
-        name, new Attached(attachment, next, request.getAcknowledgedCursor(), null));
+        name, new Attached(attachment, next, request.isFirst(), request.getAcknowledgedCursor(), null));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
-    if (hasCursor && ranges.covers(copy.getRange(), next.skipped())) {
+    if (hasCursor && !mayBeDeleted(name, request) && ranges.covers(copy.getRange(), next.skipped())) {
       confirm.run();
     } else if (known.isEmpty() && !copy.isConfirmed()) {
       deletionWaits.addCreationWait(
@@ -823,6 +831,10 @@ public final class DurableSubscriptions {
     if (copy == null || !isAttached(name, attachment)) {
       return;
     }
+    if (mayBeDeleted(name, request)) {
+      endAttachment(name, createCatchingUpError(name));
+      return;
+    }
     Optional<DurableCopy> earlier = rewindCopy(copy);
     if (!copy.isConfirmed() && copy.equals(pins.findCopy(name))) {
       boolean afterGap = copy.origin() == CursorOrigin.UNCONFIRMED_GAP;
@@ -852,6 +864,14 @@ public final class DurableSubscriptions {
         || !redirectClient(name, cursor)) {
       attachment.onAttached(copy.cursor(), skipsMessages || copy.origin() == CursorOrigin.GAP);
     }
+  }
+
+  /**
+   * A server that is catching up may lack the deletion of its copy, until another server answers.
+   * That matters only to a request that names no identity.
+   */
+  private boolean mayBeDeleted(String name, Request request) {
+    return request.isFirst() && !peers.isReady() && !confirmedNames.contains(name);
   }
 
   /**
@@ -1491,7 +1511,9 @@ public final class DurableSubscriptions {
     confirmedNames.remove(name);
     starts.removeAnswers(name);
     releaseFilters(name);
-    endAttachment(name, createDeletedError(name));
+    Attached attached = attachmentsByName.get(name);
+    boolean mayRetry = attached != null && attached.isFirst() && !attached.confirmed();
+    endAttachment(name, mayRetry ? createCatchingUpError(name) : createDeletedError(name));
   }
 
   private void releaseFilters(String name) {

@@ -120,6 +120,11 @@ public final class RetirementRisk {
         .or(() -> sessions.findSessionOnlyAt(servers));
   }
 
+  /** Names a session over this server's quota whose messages only {@code servers} may have. */
+  Optional<String> findGivenUpSession(List<Long> servers) {
+    return sessions.findGivenUpSession(servers);
+  }
+
   /** Returns the streams with messages that exist, and that no reachable server offers. */
   Set<Long> listUnofferedStreams() {
     Set<Long> awaited = new TreeSet<>();

@@ -125,7 +125,7 @@ public final class RosterChange extends Operation {
         if (!verifyCopies()) {
           return;
         }
-        checkRestarts(silent);
+        checkUnknownRisks(silent);
       }
     }
     requireTwoCustodians(retiring);
@@ -272,15 +272,29 @@ public final class RosterChange extends Operation {
   }
 
   /** This comes last, since its refusal says that all other checks have passed. */
-  private void checkRestarts(List<Long> silent) {
+  private void checkUnknownRisks(List<Long> silent) {
+    List<String> risks = new ArrayList<>();
     List<Long> restarted = risk.listRestartedMembers(silent);
     if (!restarted.isEmpty()) {
+      risks.add(
+          formatNames(restarted)
+              + " started after the last view of all servers. If that was on an older copy of a data directory, acknowledged messages may exist only on "
+              + formatNames(silent));
+    }
+    risk.findGivenUpSession(silent)
+        .ifPresent(
+            clientId ->
+                risks.add(
+                    "Sessions have exceeded this server's quota. With a larger quota, "
+                        + formatNames(silent)
+                        + " may still have their unacknowledged messages, such as those of MQTT session "
+                        + clientId));
+    if (!risks.isEmpty()) {
       throw createRefusal(
           silent,
-          "All checks pass except one: "
-              + formatNames(restarted)
-              + " started after the last view of all servers. If that was on an older copy of a data directory, acknowledged messages may exist only on "
-              + formatNames(silent)
+          "All checks pass except "
+              + (risks.size() == 1 ? "one: " : "these: ")
+              + String.join(". ", risks)
               + "; otherwise --force loses nothing");
     }
   }

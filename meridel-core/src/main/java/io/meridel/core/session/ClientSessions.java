@@ -158,6 +158,11 @@ public final class ClientSessions implements SessionStore {
     return coverage.findSessionOnlyAt(servers);
   }
 
+  /** See {@link SessionCoverage#findGivenUpSession}. */
+  public Optional<String> findGivenUpSession(List<Long> servers) {
+    return coverage.findGivenUpSession(servers);
+  }
+
   /** Names the other servers that a backup needs, each with one of its sessions. */
   public List<String> describeBackupHolders() {
     return coverage.describeBackupHolders();

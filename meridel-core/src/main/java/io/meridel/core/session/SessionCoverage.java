@@ -114,20 +114,25 @@ final class SessionCoverage {
   }
 
   /**
+   * Names a session that this server has given up, and whose messages no known server but {@code
+   * servers} has. Each server has a quota of its own, so those may still have them.
+   */
+  Optional<String> findGivenUpSession(List<Long> servers) {
+    return listMissingKeys().stream()
+        .filter(key -> sessions.findReadPosition(key) != null)
+        .filter(key -> listHolders(key, servers).isEmpty())
+        .findFirst()
+        .map(SessionKey::clientId);
+  }
+
+  /**
    * Returns servers other than {@code excludedServers} that together have the sessions that this
    * one lacks, each with one of those. {@link Ids#NONE} has a session that all of them lack.
    */
   private Map<Long, SessionKey> selectHolders(List<Long> excludedServers) {
     Map<Long, SessionKey> keysByHolder = new LinkedHashMap<>();
-    // A status applies pending changes of filters, which can change the set.
-    Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
-    for (SessionKey key : missing == null ? List.<SessionKey>of() : List.copyOf(missing)) {
-      List<Long> holders =
-          answersByServer.entrySet().stream()
-              .filter(entry -> !entry.getValue().missingKeys.contains(key))
-              .map(Map.Entry::getKey)
-              .filter(server -> !excludedServers.contains(server))
-              .toList();
+    for (SessionKey key : listMissingKeys()) {
+      List<Long> holders = listHolders(key, excludedServers);
       if (holders.isEmpty()
           ? !isGivenUp(key)
           : holders.stream().noneMatch(keysByHolder::containsKey)) {
@@ -135,6 +140,20 @@ final class SessionCoverage {
       }
     }
     return keysByHolder;
+  }
+
+  /** Returns a copy, since a status applies pending changes of filters, which can change the set. */
+  private List<SessionKey> listMissingKeys() {
+    Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
+    return missing == null ? List.of() : List.copyOf(missing);
+  }
+
+  private List<Long> listHolders(SessionKey key, List<Long> excludedServers) {
+    return answersByServer.entrySet().stream()
+        .filter(entry -> !entry.getValue().missingKeys.contains(key))
+        .map(Map.Entry::getKey)
+        .filter(server -> !excludedServers.contains(server))
+        .toList();
   }
 
   /** As at a CONNECT, no silent server is awaited for a session that has exceeded the quota. */

@@ -248,6 +248,10 @@ class AbsentSessionTest {
     waitUntil(
         "the drain names the holder",
         () -> drainServer("site1-2").contains("a backup also needs site1-1 (MQTT session board)"));
+
+    cluster.killServers("site1-1");
+    assertThat(getRetirementError("site1-2", "site1-1"))
+        .contains("may still have their unacknowledged messages, such as those of MQTT session board");
   }
 
   @Test
@@ -256,20 +260,9 @@ class AbsentSessionTest {
     publishAndTurnLogOver("hold");
     replaceOtherDisks();
     cluster.killServers("site1-1");
-    StringWriter errors = new StringWriter();
 
-    int exitCode =
-        Main.createCommandLine()
-            .setErr(new PrintWriter(errors))
-            .execute(
-                "roster",
-                "retire",
-                "--server",
-                cluster.describeServer("site1-2").client(),
-                "site1-1");
-
-    assertThat(exitCode).isEqualTo(1);
-    assertThat(errors.toString()).contains("unacknowledged messages of MQTT session board");
+    assertThat(getRetirementError("site1-2", "site1-1"))
+        .contains("unacknowledged messages of MQTT session board");
   }
 
   @Test
@@ -419,6 +412,17 @@ class AbsentSessionTest {
     Files.move(directory, directory.resolveSibling("wiped-" + server));
     cluster.startServers(server);
     cluster.waitForView("site1", TIMEOUT);
+  }
+
+  private String getRetirementError(String server, String retiredServer) {
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setErr(new PrintWriter(errors))
+            .execute(
+                "roster", "retire", "--server", cluster.describeServer(server).client(), retiredServer);
+    assertThat(exitCode).isEqualTo(1);
+    return errors.toString();
   }
 
   private boolean isAudited(String server) {

@@ -48,10 +48,25 @@ class DurableDeletionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sdk-5", message = "Expecting code to raise a throwable")
   void firstAttachmentWithACursorGetsNoCopyThatWasDeletedMeanwhile() {
     restartAfter(() -> deleteAt(other));
-    assertThatThrownBy(() -> attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY)))
+    AttachmentResult result =
+        attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
+    scenario.runFor(5 * SECOND);
+
+    assertThat(result.attached).isFalse();
+    assertThat(result.error).hasMessageContaining("catching up");
+    result = attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
+    assertOnlyNewCopy(restarted);
+    assertThat(result.attached).isTrue();
+ assertThat(result.error).isNull();
+  }
+
+  @Test
+  void filtersOfACopyThatWasDeletedMeanwhileCauseNoConflict() {
+    restartAfter(() -> deleteAt(other));
+    assertThatThrownBy(
+            () -> attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY), "track/#"))
         .hasMessageContaining("catching up");
   }
 
@@ -261,18 +276,32 @@ class DurableDeletionScenarioTest {
     }
   }
 
-  private static void attachAt(SimulatedServer server, Subscription.Start start) {
-    DurableSubscriptions.Request request =
-        new DurableSubscriptions.Request(start, List.of("#"), true);
-    DurableSubscriptions.Attachment attachment =
-        new DurableSubscriptions.Attachment() {
-          @Override
-          public void onAttached(Frontier cursor, boolean afterGap) {}
+  private static AttachmentResult attachAt(
+      SimulatedServer server, Subscription.Start start) {
+    return attachAt(server, start, "#");
+  }
 
-          @Override
-          public void onEnded(AdminException cause) {}
-        };
-    getSubscriptions(server).attach(NAME, CALLER, request, attachment);
+  private static AttachmentResult attachAt(
+      SimulatedServer server, Subscription.Start start, String filter) {
+    AttachmentResult result = new AttachmentResult();
+    getSubscriptions(server)
+        .attach(NAME, CALLER, new DurableSubscriptions.Request(start, List.of(filter), true), result);
+    return result;
+  }
+
+  private static final class AttachmentResult implements DurableSubscriptions.Attachment {
+    boolean attached;
+    AdminException error;
+
+    @Override
+    public void onAttached(Frontier cursor, boolean afterGap) {
+      attached = true;
+    }
+
+    @Override
+    public void onEnded(AdminException cause) {
+      error = cause;
+    }
   }
 
   private void restartAfter(Runnable actionDuringOutage) {
