@@ -349,10 +349,13 @@ public final class DurableSubscriptions {
     Resumption next =
         new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
     attachmentsByName.put(
-        name, new Attached(attachment, next, request.isFirst(), request.getAcknowledgedCursor(), null));
+        name,
+        new Attached(attachment, next, request.isFirst(), request.getAcknowledgedCursor(), null));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
-    if (hasCursor && !mayBeDeleted(name, request) && ranges.covers(copy.getRange(), next.skipped())) {
+    if (hasCursor
+        && !mayBeDeleted(name, request)
+        && ranges.covers(copy.getRange(), next.skipped())) {
       confirm.run();
     } else if (known.isEmpty() && !copy.isConfirmed()) {
       deletionWaits.addCreationWait(

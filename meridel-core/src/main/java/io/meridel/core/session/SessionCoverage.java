@@ -142,7 +142,9 @@ final class SessionCoverage {
     return keysByHolder;
   }
 
-  /** Returns a copy, since a status applies pending changes of filters, which can change the set. */
+  /**
+   * Returns a copy, since a status applies pending changes of filters, which can change the set.
+   */
   private List<SessionKey> listMissingKeys() {
     Set<SessionKey> missing = sessions.getHistory().findMissingKeys();
     return missing == null ? List.of() : List.copyOf(missing);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param ownerNumber selects the user's sessions and subscriptions. It counts the additions, so
  *     that the same addition on both sides of a split keeps those of both. Null is {@code
  *     generation}.
- * @param administrator the user with its last right to administer, if it lacks that after the change
+ * @param administrator the user with its last right to administer, if it lacks that after the
+ *     change
  * @param otherAdministrators the names of those who seemed to remain, if the user is then none
  */
 public record UserChange(

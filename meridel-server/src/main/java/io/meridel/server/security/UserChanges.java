@@ -243,7 +243,8 @@ final class UserChanges {
     while (!pending.isEmpty()) {
       String name = pending.remove();
       if (reached.add(name)) {
-        pending.addAll(Objects.requireNonNull(changesByName.get(name)).change.otherAdministrators());
+        pending.addAll(
+            Objects.requireNonNull(changesByName.get(name)).change.otherAdministrators());
       }
     }
     return reached.contains(start.name);

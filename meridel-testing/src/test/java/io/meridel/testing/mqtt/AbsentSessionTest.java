@@ -251,7 +251,8 @@ class AbsentSessionTest {
 
     cluster.killServers("site1-1");
     assertThat(getRetirementError("site1-2", "site1-1"))
-        .contains("may still have their unacknowledged messages, such as those of MQTT session board");
+        .contains(
+            "may still have their unacknowledged messages, such as those of MQTT session board");
   }
 
   @Test
@@ -420,7 +421,11 @@ class AbsentSessionTest {
         Main.createCommandLine()
             .setErr(new PrintWriter(errors))
             .execute(
-                "roster", "retire", "--server", cluster.describeServer(server).client(), retiredServer);
+                "roster",
+                "retire",
+                "--server",
+                cluster.describeServer(server).client(),
+                retiredServer);
     assertThat(exitCode).isEqualTo(1);
     return errors.toString();
   }

@@ -9,7 +9,6 @@ import io.meridel.core.Subscription;
 import io.meridel.core.admin.AdminException;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.durable.Tombstones;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
@@ -50,8 +49,7 @@ class DurableDeletionScenarioTest {
   @Test
   void firstAttachmentWithACursorGetsNoCopyThatWasDeletedMeanwhile() {
     restartAfter(() -> deleteAt(other));
-    AttachmentResult result =
-        attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
+    AttachmentResult result = attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
     scenario.runFor(5 * SECOND);
 
     assertThat(result.attached).isFalse();
@@ -59,7 +57,7 @@ class DurableDeletionScenarioTest {
     result = attachAt(restarted, new Subscription.Start.After(Frontier.EMPTY));
     assertOnlyNewCopy(restarted);
     assertThat(result.attached).isTrue();
- assertThat(result.error).isNull();
+    assertThat(result.error).isNull();
   }
 
   @Test
@@ -276,8 +274,7 @@ class DurableDeletionScenarioTest {
     }
   }
 
-  private static AttachmentResult attachAt(
-      SimulatedServer server, Subscription.Start start) {
+  private static AttachmentResult attachAt(SimulatedServer server, Subscription.Start start) {
     return attachAt(server, start, "#");
   }
 
@@ -285,7 +282,8 @@ class DurableDeletionScenarioTest {
       SimulatedServer server, Subscription.Start start, String filter) {
     AttachmentResult result = new AttachmentResult();
     getSubscriptions(server)
-        .attach(NAME, CALLER, new DurableSubscriptions.Request(start, List.of(filter), true), result);
+        .attach(
+            NAME, CALLER, new DurableSubscriptions.Request(start, List.of(filter), true), result);
     return result;
   }
 
