@@ -5,11 +5,9 @@ import io.meridel.cli.admin.LogCommand;
 import io.meridel.cli.admin.RosterCommand;
 import io.meridel.cli.admin.SubscriptionsCommand;
 import io.meridel.cli.demo.DemoCommand;
-import io.meridel.cli.messaging.LastSequenceCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.RetainedCommand;
 import io.meridel.cli.messaging.SubscribeCommand;
-import io.meridel.cli.messaging.TokenCommand;
 import io.meridel.cli.setup.CertificateCommand;
 import io.meridel.cli.setup.ConfigCommand;
 import io.meridel.cli.setup.InitCommand;
@@ -40,8 +38,6 @@ public final class Main {
           PublishCommand.class,
           SubscribeCommand.class,
           RetainedCommand.class,
-          LastSequenceCommand.class,
-          TokenCommand.class,
           DemoCommand.class,
           DevCommand.class,
           StatusCommand.class,
@@ -61,6 +57,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    RemovedArguments.findError(List.of(arguments))
+        .ifPresent(
+            error -> {
+              System.err.println("meridel: " + error);
+              System.exit(CommandLine.ExitCode.USAGE);
+            });
     // Building the parsers of all subcommands would take longer than running a short one.
     List<Class<?>> invoked =
         SUBCOMMANDS.stream().filter(type -> isInvoked(type, arguments)).toList();

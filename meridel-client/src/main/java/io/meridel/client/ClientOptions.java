@@ -1,7 +1,5 @@
 package io.meridel.client;
 
-import io.meridel.wire.Frontier;
-import io.meridel.wire.message.Subjects;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -17,9 +15,6 @@ public final class ClientOptions {
   @Nullable SslEngineFactory sslEngineFactory;
   String user = "";
   String password = "";
-  @Nullable String producerName;
-  long firstSequence = 1;
-  long firstNewSequence = 1;
   Duration connectTimeout = Duration.ofSeconds(10);
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
@@ -47,9 +42,6 @@ public final class ClientOptions {
     sslEngineFactory = source.sslEngineFactory;
     user = source.user;
     password = source.password;
-    producerName = source.producerName;
-    firstSequence = source.firstSequence;
-    firstNewSequence = source.firstNewSequence;
     connectTimeout = source.connectTimeout;
     publishTimeout = source.publishTimeout;
     failoverTimeout = source.failoverTimeout;
@@ -88,37 +80,6 @@ public final class ClientOptions {
   public ClientOptions setCredentials(String user, String password) {
     this.user = user;
     this.password = password;
-    return this;
-  }
-
-  /**
-   * Names the producer and numbers its messages consecutively from {@code firstSequence}, so that
-   * what the app resends after a crash is delivered once. A resend has the same number, subject,
-   * headers and payload, and keeps its causal past by {@link OutgoingMessage#withFirstToken}. Any
-   * message may be such a resend, so every refusal but {@code sequence_conflict} leaves it unknown.
-   */
-  public ClientOptions setProducer(String name, long firstSequence) {
-    return setProducer(name, firstSequence, Long.MAX_VALUE);
-  }
-
-  /**
-   * Also declares that no process has ever published {@code firstNewSequence} or a later number.
-   */
-  public ClientOptions setProducer(String name, long firstSequence, long firstNewSequence) {
-    if (name.isEmpty()) {
-      throw new IllegalArgumentException("producer name is empty");
-    }
-    Subjects.checkEncodable("producer name", name);
-    if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE / 2) {
-      throw new IllegalArgumentException("firstSequence " + firstSequence + " is outside 1..2^60");
-    }
-    if (firstNewSequence < firstSequence) {
-      throw new IllegalArgumentException(
-          "firstNewSequence " + firstNewSequence + " is below firstSequence " + firstSequence);
-    }
-    this.producerName = name;
-    this.firstSequence = firstSequence;
-    this.firstNewSequence = firstNewSequence;
     return this;
   }
 

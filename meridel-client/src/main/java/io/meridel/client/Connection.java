@@ -1,6 +1,7 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.ProducerState;
+import io.meridel.client.protocol.RunBlock;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.UnknownPast;
@@ -144,7 +145,7 @@ final class Connection {
   }
 
   /** Writes control frames and the pipeline's runs until the connection closes. */
-  void runWriter(PublishPipeline pipeline, int windowBytes, boolean compressRuns) {
+  void runWriter(RunSender<?> pipeline, int windowBytes, boolean compressRuns) {
     writerThread = Thread.currentThread();
     List<ByteBuffer> buffers = new ArrayList<>();
     try (BlockCompressor compressor = compressRuns ? new BlockCompressor() : null) {
@@ -159,14 +160,13 @@ final class Connection {
             frame = controlFrames.poll()) {
           buffers.add(encodeFrame(frame, 0));
         }
-        List<ProducerState.Transmission<PendingRun>> transmissions = new ArrayList<>();
+        List<ProducerState.Transmission<? extends RunBlock>> transmissions = new ArrayList<>();
         long waitNanos =
             pipeline.pollTransmissions(
                 windowBytes, query -> buffers.add(encodeFrame(query, 0)), transmissions);
-        for (ProducerState.Transmission<PendingRun> transmission : transmissions) {
+        for (ProducerState.Transmission<? extends RunBlock> transmission : transmissions) {
           List<ByteBuffer> sections = transmission.run().messages().getSections();
           encodeRun(
-              pipeline.isNamed(),
               transmission,
               compressor == null ? sections : compressor.compressBlock(sections),
               buffers);
@@ -224,11 +224,10 @@ final class Connection {
   }
 
   private void encodeRun(
-      boolean named,
-      ProducerState.Transmission<PendingRun> transmission,
+      ProducerState.Transmission<? extends RunBlock> transmission,
       List<ByteBuffer> sections,
       List<ByteBuffer> buffers) {
-    ProducerState.Run<PendingRun> run = transmission.run();
+    ProducerState.Run<? extends RunBlock> run = transmission.run();
     if (transmission.continuesProducer()) {
       buffers.add(encodeFrame(new ClientFrame.ContinueProducer(transmission.session()), 0));
     }
@@ -246,27 +245,19 @@ final class Connection {
                   transmission.session(), transmission.previousOutcomeToken()),
               0));
     }
-    if (!run.messages().getRetainedSubjectHashes().isEmpty()) {
+    if (run.messages().hasRetained()) {
       buffers.add(
           encodeFrame(
               new ClientFrame.ResendRetained(transmission.session(), transmission.firstToken()),
               0));
     }
     ClientFrame fields =
-        named
-            ? new ClientFrame.PublishNamed(
-                transmission.session(),
-                run.firstSequence(),
-                run.count(),
-                transmission.history(),
-                transmission.token(),
-                NO_BLOCK)
-            : new ClientFrame.Publish(
-                transmission.session(),
-                run.firstSequence(),
-                run.count(),
-                transmission.token(),
-                NO_BLOCK);
+        new ClientFrame.Publish(
+            transmission.session(),
+            run.firstSequence(),
+            run.count(),
+            transmission.token(),
+            NO_BLOCK);
     buffers.add(encodeFrame(fields, sections.stream().mapToInt(ByteBuffer::remaining).sum()));
     buffers.addAll(sections);
   }

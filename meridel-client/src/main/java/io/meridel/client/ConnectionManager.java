@@ -4,9 +4,7 @@ import io.meridel.client.protocol.FailbackTimer;
 import io.meridel.client.protocol.FailureDetector;
 import io.meridel.client.protocol.ReconnectBudget;
 import io.meridel.wire.FirstCopy;
-import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -39,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * configured.
  */
 final class ConnectionManager {
+  /** The reason of a close after which the next connection goes to the same server. */
+  static final String PRODUCER_CHANGED = "the outbox continues under another producer id";
+
   private static final System.Logger LOGGER = System.getLogger(ConnectionManager.class.getName());
   private static final long MIN_RECONNECT_MILLIS = 20;
   private static final long MAX_RECONNECT_MILLIS = 500;
@@ -51,8 +52,8 @@ final class ConnectionManager {
           ErrorCode.MALFORMED_FRAME);
 
   private final ClientOptions options;
-  private final ProducerId producer;
-  private final PublishPipeline pipeline;
+
+  private final RunSender<?> pipeline;
   private final ExchangeTable exchanges;
   private final FailureDetector detector;
   private final FailbackTimer failbackTimer = new FailbackTimer(new SplittableRandom());
@@ -72,13 +73,10 @@ final class ConnectionManager {
   private volatile boolean atFirstServer;
   private volatile boolean returning;
 
-  ConnectionManager(
-      ClientOptions options,
-      ProducerId producer,
-      PublishPipeline pipeline,
-      ExchangeTable exchanges) {
+  ConnectionManager(ClientOptions options, RunSender<?> pipeline, ExchangeTable exchanges) {
+
     this.options = options;
-    this.producer = producer;
+
     this.pipeline = pipeline;
     this.exchanges = exchanges;
     Executor lookupThreads = CallbackExecutors.createExecutor(options.threadFactory);
@@ -203,6 +201,9 @@ final class ConnectionManager {
       atFirstServer = index == 0;
       long startNanos = System.nanoTime();
       boolean accepted = runConnection(servers.get(index));
+      while (lastErrors.remove(servers.get(index).toString(), PRODUCER_CHANGED)) {
+        accepted = runConnection(servers.get(index));
+      }
       if (accepted
           && awaitClosed(budget.chargeAttempt(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())))) {
         return;
@@ -286,17 +287,17 @@ final class ConnectionManager {
   }
 
   private ClientFrame.Hello createHello() {
-    ServerFrame.Welcome previous = welcome;
     return new ClientFrame.Hello(
         ClientProtocol.VERSION,
-        previous == null ? Ids.NONE : previous.clusterId(),
-        producer,
+        pipeline.getClusterId(),
+        pipeline.getProducer(),
         options.user,
         options.password);
   }
 
   private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
-    ServerFrame.Welcome reply = attempt.open(address, options.sslEngineFactory, createHello());
+    ClientFrame.Hello hello = createHello();
+    ServerFrame.Welcome reply = attempt.open(address, options.sslEngineFactory, hello);
     welcome = reply;
     setConnection(attempt, true);
     Thread writer =
@@ -304,7 +305,7 @@ final class ConnectionManager {
             () -> attempt.runWriter(pipeline, reply.publishWindowBytes(), options.compressRuns));
     writer.start();
     exchanges.onConnected(attempt);
-    pipeline.onConnected(attempt, reply);
+    pipeline.onConnected(attempt, hello.producer(), reply);
     firstWelcome.complete(reply);
     return writer;
   }
@@ -325,10 +326,7 @@ final class ConnectionManager {
         BufferPool.recycle(buffer);
       }
       if (frame instanceof ServerFrame.Stored stored) {
-        pipeline.onStored(null, stored, List.copyOf(firstCopies));
-        firstCopies.clear();
-      } else if (frame instanceof ServerFrame.NamedStored named) {
-        pipeline.onStored(named.messages(), named.stored(), List.copyOf(firstCopies));
+        pipeline.onStored(stored, List.copyOf(firstCopies));
         firstCopies.clear();
       } else if (frame instanceof ServerFrame.FirstCopyFound found) {
         firstCopies.add(found.copy());

@@ -1,7 +1,6 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
-import io.meridel.client.protocol.ServerContact;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
@@ -11,17 +10,14 @@ import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageLimits;
-import io.meridel.wire.message.RetainedBlocks;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +37,11 @@ public final class MeridelClient implements AutoCloseable {
   private static final long MAX_CHECK_INTERVAL_MILLIS = 250;
 
   private final ClientOptions options;
-  private final ProducerId producer;
+
   private final CausalContext context = new CausalContext();
   private final ExchangeTable exchanges;
   private final Executor threads;
-  private final PublishPipeline pipeline;
+  private final RunSender<?> pipeline;
   private final ConnectionManager connections;
   private final LongConsumer tickListener = this::advanceTime;
   private final long checkIntervalMillis;
@@ -58,14 +54,10 @@ public final class MeridelClient implements AutoCloseable {
     exchanges = new ExchangeTable(options.servers.size());
     checkIntervalMillis =
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
-    ProducerId unboundProducer =
-        options.producerName == null
-            ? ProducerId.generate(new SecureRandom(), options.user)
-            : ProducerId.hashName(options.producerName);
-    producer = unboundProducer.bindToUser(options.user);
+    ProducerId producer = ProducerId.generate(new SecureRandom(), options.user);
     threads = CallbackExecutors.createExecutor(options.threadFactory);
     pipeline = new PublishPipeline(options, producer, context, new SerialExecutor(threads));
-    connections = new ConnectionManager(options, unboundProducer, pipeline, exchanges);
+    connections = new ConnectionManager(options, pipeline, exchanges);
   }
 
   /** Connects to {@code HOST:PORT[,HOST:PORT...]} with the default options. */
@@ -106,7 +98,7 @@ public final class MeridelClient implements AutoCloseable {
    * refused without being queued, and otherwise on the callback thread.
    */
   public void publish(OutgoingMessage message, Consumer<PublishOutcome> callback) {
-    pipeline.publish(message, connections.getWelcome(), callback);
+    pipeline.publish(message, callback);
   }
 
   /**
@@ -201,38 +193,6 @@ public final class MeridelClient implements AutoCloseable {
     return new Token(getClusterId(), context.getFrontier());
   }
 
-  /**
-   * Returns the causal past of {@code messages}, on which the app decides now: the context, what
-   * the server has delivered, and the acknowledged values that they replace. An outbox stores it
-   * with them, for {@link OutgoingMessage#withFirstToken}. It fails after the publish timeout.
-   */
-  public CompletableFuture<Token> captureToken(OutgoingMessage... messages) {
-    List<Long> hashes =
-        Arrays.stream(messages)
-            .filter(OutgoingMessage::isRetained)
-            .map(
-                message ->
-                    RetainedBlocks.hashSubject(
-                        message.subject(), !message.payload().hasRemaining()))
-            .toList();
-    Frontier known = context.getFrontier();
-    ServerContact first = pipeline.getContact();
-    return Request.send(
-            exchanges,
-            threads,
-            id ->
-                new ClientFrame.GetCurrentFrontier(
-                    id, hashes, ServerContact.describeServers(Stream.of(first))),
-            ServerFrame.CurrentFrontier.class,
-            answer -> {
-              Frontier past = known.join(answer.frontier());
-              return new Token(
-                  getClusterId(),
-                  first.equals(pipeline.getContact()) ? past : past.join(first.getFrontier()));
-            })
-        .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
   /** Makes every later message depend on {@code token}. */
   public void includeToken(Token token) {
     pipeline.includeToken(token.requireCluster(getClusterId()));
@@ -262,21 +222,6 @@ public final class MeridelClient implements AutoCloseable {
     Frontier frontier = token.requireCluster(getClusterId());
     return Request.sendWithoutResult(
         exchanges, threads, id -> new ClientFrame.AwaitStable(id, frontier));
-  }
-
-  /**
-   * Returns the highest sequence number that this user has stored as {@code producerName}, or 0. It
-   * covers what the server's component has acknowledged, except messages that are held.
-   */
-  public CompletableFuture<Long> getLastSequence(String producerName) {
-    ProducerId name = ProducerId.hashName(producerName);
-    return Request.send(
-            exchanges,
-            threads,
-            id -> new ClientFrame.GetLastSequence(id, name),
-            ServerFrame.LastSequence.class,
-            ServerFrame.LastSequence::sequence)
-        .orTimeout(options.publishTimeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Returns the present server's status as JSON, or fails after the connect timeout. */
@@ -318,12 +263,7 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   public ProducerId getProducerId() {
-    return producer;
-  }
-
-  /** Returns the producer sequence number that the next message gets. */
-  public long getNextSequence() {
-    return pipeline.getNextSequence();
+    return pipeline.getProducer().bindToUser(options.user);
   }
 
   /** Waits up to 5 s for outstanding outcomes, and closes. */

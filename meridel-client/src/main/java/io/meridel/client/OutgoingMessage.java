@@ -13,19 +13,9 @@ import org.jspecify.annotations.Nullable;
  * and its position does not change.
  *
  * @param after a token to depend on in addition to the client's context, which it then joins
- * @param firstToken see {@link #withFirstToken}
  */
 public record OutgoingMessage(
-    String subject,
-    ByteBuffer payload,
-    List<Header> headers,
-    @Nullable Token after,
-    @Nullable Token firstToken) {
-  public OutgoingMessage(
-      String subject, ByteBuffer payload, List<Header> headers, @Nullable Token after) {
-    this(subject, payload, headers, after, null);
-  }
-
+    String subject, ByteBuffer payload, List<Header> headers, @Nullable Token after) {
   public static OutgoingMessage of(String subject, ByteBuffer payload) {
     return new OutgoingMessage(subject, payload, List.of(), null);
   }
@@ -41,7 +31,7 @@ public record OutgoingMessage(
 
   /** Replaces the headers. A retained message stays retained. */
   public OutgoingMessage withHeaders(List<Header> newHeaders) {
-    OutgoingMessage message = new OutgoingMessage(subject, payload, newHeaders, after, firstToken);
+    OutgoingMessage message = new OutgoingMessage(subject, payload, newHeaders, after);
     return isRetained() ? message.withRetain() : message;
   }
 
@@ -55,7 +45,7 @@ public record OutgoingMessage(
     }
     List<Header> newHeaders = new ArrayList<>(headers);
     newHeaders.add(RetainedBlocks.MARKER);
-    return new OutgoingMessage(subject, payload, newHeaders, after, firstToken);
+    return new OutgoingMessage(subject, payload, newHeaders, after);
   }
 
   public boolean isRetained() {
@@ -63,15 +53,6 @@ public record OutgoingMessage(
   }
 
   public OutgoingMessage withAfter(@Nullable Token token) {
-    return new OutgoingMessage(subject, payload, headers, token, firstToken);
-  }
-
-  /**
-   * Gives the message the causal past that {@link MeridelClient#captureToken} returned before its
-   * first transmission. An outbox keeps that token, and passes it with every transmission. Each
-   * copy then follows the same messages and, if retained, replaces the same values.
-   */
-  public OutgoingMessage withFirstToken(@Nullable Token token) {
-    return new OutgoingMessage(subject, payload, headers, after, token);
+    return new OutgoingMessage(subject, payload, headers, token);
   }
 }

@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.client.protocol.RunBlock;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * while it is open. After that its block is immutable and its callbacks belong to the callback
  * thread.
  */
-final class PendingRun {
+final class PendingRun implements RunBlock {
   /** An estimate of one message's callback and index entry, for the buffer bound. */
   static final int MESSAGE_OVERHEAD_BYTES = 96;
 
@@ -105,7 +106,13 @@ final class PendingRun {
     return startNanos;
   }
 
-  List<ByteBuffer> getSections() {
+  @Override
+  public boolean hasRetained() {
+    return !retainedSubjectHashes.isEmpty();
+  }
+
+  @Override
+  public List<ByteBuffer> getSections() {
     return block.getSections();
   }
 

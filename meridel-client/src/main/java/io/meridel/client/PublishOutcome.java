@@ -2,7 +2,7 @@ package io.meridel.client;
 
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerRun;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
@@ -14,28 +14,26 @@ public sealed interface PublishOutcome {
   /** The message is on the disks of two servers. */
   final class Stored implements PublishOutcome {
     private final long clusterId;
-    private final List<ProducerRun> idRuns;
+    private final ProducerId producer;
     private final ServerFrame.Stored run;
     private final List<FirstCopy> firstCopies;
     private final int index;
 
-    /** {@code idRuns} is one run of all messages, or a run for each. */
     Stored(
         long clusterId,
-        List<ProducerRun> idRuns,
+        ProducerId producer,
         ServerFrame.Stored run,
         List<FirstCopy> firstCopies,
         int index) {
       this.clusterId = clusterId;
-      this.idRuns = idRuns;
+      this.producer = producer;
       this.run = run;
       this.firstCopies = firstCopies;
       this.index = index;
     }
 
     public MessageId getId() {
-      return new MessageId(
-          idRuns.get(idRuns.size() == 1 ? 0 : index).producer(), run.firstSequence() + index);
+      return new MessageId(producer, run.firstSequence() + index);
     }
 
     /** Returns the token of this message and its causal past. */
@@ -74,13 +72,8 @@ public sealed interface PublishOutcome {
   /**
    * The wait ended. The client keeps resending the message, in order, until it is closed.
    *
-   * <p>It also replaces {@link Refused} for a message that an earlier process of a named producer
-   * may have stored, if the client gives that up. Later messages then fail in the same way until
-   * {@link MeridelClient#resumePublishing}.
-   *
    * @param reason {@code timeout}, {@code disconnected}, or the code of a refusal
-   * @param finalOutcome completes as stored or refused, or fails if the client closes first or has
-   *     given the message up
+   * @param finalOutcome completes as stored or refused, or fails if the client closes first
    */
   record Unknown(String reason, CompletableFuture<PublishOutcome> finalOutcome)
       implements PublishOutcome {}

@@ -4,17 +4,15 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.ProducerState.Refusal;
 import io.meridel.client.protocol.ProducerState.Run;
-import io.meridel.client.protocol.ServerContact;
+import io.meridel.client.protocol.RunBlock;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
-import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageLimits;
@@ -26,14 +24,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,25 +38,21 @@ import org.jspecify.annotations.Nullable;
  * previous write, or until they are large, so writes grow with the load and an idle client adds no
  * delay. Each write asks for the server's frontier, and the runs follow its answer.
  */
-final class PublishPipeline {
+final class PublishPipeline extends RunSender<PendingRun> {
   private static final int MAX_EAGER_RUNS = 2;
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MAX_LINGERING_BYTES = MessageLimits.MAX_RUN_BYTES * 3 / 4;
-  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Refusal CLOSED = new Refusal("client_closed", "the client was closed");
 
   private static final String TOKEN_LIMIT_DETAIL =
       "the token would enlarge the context beyond the limit of "
           + ClientProtocol.MAX_TOKEN_ENTRIES
           + " entries";
 
-  private final ClientOptions options;
   private final ProducerId producer;
+  private final ProducerId boundProducer;
   private final CausalContext context;
   private final SerialExecutor callbackExecutor;
-  private final ReentrantLock lock = new ReentrantLock();
+
   private final Condition bufferReleased = lock.newCondition();
   private final Condition outcomesComplete = lock.newCondition();
   private final ProducerState<PendingRun> state;
@@ -75,16 +65,13 @@ final class PublishPipeline {
   /** The reports of the refused runs that wait for the outcome of an earlier run. */
   private final Map<PendingRun, Runnable> deferredRefusals = new HashMap<>();
 
-  private @Nullable Connection connection;
-  private long clusterId;
+  private volatile MessageLimits limits = MessageLimits.DEFAULT;
 
-  /** The ids of the run whose outcome is being applied. */
-  private List<ProducerRun> storedIdRuns = List.of();
-
+  /** The first copies of the run whose outcome is being applied. */
   private List<FirstCopy> storedFirstCopies = List.of();
 
   private @Nullable PendingRun openRun;
-  private @Nullable Frontier openRunFirstToken;
+
   private int nextRunCapacity;
   private long unsentBytes;
   private long writtenAtNanos = System.nanoTime();
@@ -99,19 +86,7 @@ final class PublishPipeline {
   /** Whether the callback thread has a refusal to report, and has begun none since. */
   private boolean refusalQueued;
 
-  private boolean closed;
-  private String unknownReason = "timeout";
-  private boolean retryPending;
-  private long retryAtNanos;
-  private long retryDelayNanos = MIN_RETRY_NANOS;
-  private boolean progressed;
-  private boolean refreshPending;
-  private long refreshedAtNanos;
-  private boolean retryAtSameServer;
-
-  /** When the server last made runs wait for admission, and when {@code publish} last blocked. */
-  private long throttledAtNanos = System.nanoTime();
-
+  /** When {@code publish} last blocked. */
   private long blockedAtNanos = System.nanoTime();
 
   PublishPipeline(
@@ -119,69 +94,49 @@ final class PublishPipeline {
       ProducerId producer,
       CausalContext context,
       SerialExecutor callbackExecutor) {
-    this.options = options;
+    super(options);
     this.producer = producer;
-
+    this.boundProducer = producer.bindToUser(options.user);
     this.context = context;
     this.callbackExecutor = callbackExecutor;
-    this.state =
-        new ProducerState<>(
-            isNamed(),
-            options.firstSequence,
-            options.firstNewSequence,
-            options.servers.size(),
-            context,
-            new OutcomeListener());
+    this.state = new ProducerState<>(options.servers.size(), context, new OutcomeListener());
   }
 
-  /** Validates and enqueues a message, and blocks while the buffer is full. */
-  void publish(
-      OutgoingMessage message, ServerFrame.Welcome welcome, Consumer<PublishOutcome> callback) {
+  @Override
+  ProducerState<PendingRun> getState() {
+    return state;
+  }
+
+  @Override
+  ProducerId getProducer() {
+    return producer;
+  }
+
+  @Override
+  void publish(OutgoingMessage message, Consumer<PublishOutcome> callback) {
     Refusal refusal;
-    boolean invalid = false;
     try {
       byte[] subject = Subjects.encode(message.subject());
       byte[] headers = Header.encodeAll(message.headers());
-      welcome.limits().checkLengths(subject.length, headers.length, message.payload().remaining());
+      limits.checkLengths(subject.length, headers.length, message.payload().remaining());
       Frontier after =
-          getFrontier(message.after(), welcome).join(getFrontier(message.firstToken(), welcome));
+          message.after() == null ? Frontier.EMPTY : message.after().requireCluster(getClusterId());
       refusal = enqueue(message, subject, headers, after, callback);
     } catch (IllegalArgumentException e) {
       String reason =
           e instanceof InvalidMessageException error
               ? error.getReason().getCode()
               : ErrorCode.WRONG_CLUSTER.getCode();
-      invalid = reason.equals(RefusalReason.INVALID_MESSAGE.getCode());
+
       refusal = callLocked(() -> refuseNext(new Refusal(reason, String.valueOf(e.getMessage()))));
     }
     if (refusal != null) {
-      reportUnqueued(refusal, invalid, callback);
+      PendingRun.invokeCallback(
+          callback, new PublishOutcome.Refused(refusal.reason(), refusal.detail()));
     }
   }
 
-  /** No process can have stored a message that is {@code invalid}. */
-  private void reportUnqueued(Refusal refusal, boolean invalid, Consumer<PublishOutcome> callback) {
-    boolean possiblyStored =
-        callLocked(() -> state.isPossiblyStored(state.takeRefusedSequence(), refusal));
-    PendingRun.invokeCallback(
-        callback,
-        possiblyStored && !invalid
-            ? new PublishOutcome.Unknown(
-                refusal.reason(), CompletableFuture.failedFuture(createFailure(refusal)))
-            : new PublishOutcome.Refused(refusal.reason(), refusal.detail()));
-  }
-
-  private static Frontier getFrontier(@Nullable Token token, ServerFrame.Welcome welcome) {
-    return token == null ? Frontier.EMPTY : token.requireCluster(welcome.clusterId());
-  }
-
-  private static MeridelException createFailure(Refusal refusal) {
-    return new MeridelException(ErrorCode.UNAVAILABLE, refusal.reason() + ": " + refusal.detail());
-  }
-
-  /**
-   * Adds a token to the context, without making messages that are already published wait for it.
-   */
+  @Override
   void includeToken(Frontier token) {
     if (context.getFrontier().join(token).size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
       throw new IllegalArgumentException(TOKEN_LIMIT_DETAIL);
@@ -189,6 +144,7 @@ final class PublishPipeline {
     runLocked(() -> includeTokenLocked(token));
   }
 
+  @Override
   void resume() {
     runLocked(
         () -> {
@@ -198,31 +154,12 @@ final class PublishPipeline {
               && !refusalQueued
               && !closed) {
             state.resume();
-            if (connection != null
-                && !state.isSessionOpen()
-                && !(retryPending && retryAtSameServer)) {
-              scheduleRetry(true, 0);
-            }
+            reopenSession();
           }
         });
   }
 
-  boolean isNamed() {
-    return options.producerName != null;
-  }
-
-  ServerContact getContact() {
-    return callLocked(state::getContact);
-  }
-
-  long getNextSequence() {
-    return callLocked(() -> state.getNextSequence() + (openRun == null ? 0 : openRun.getCount()));
-  }
-
-  /**
-   * Waits until every message has a final outcome that its callback has seen. On the callback
-   * thread, those callbacks are only queued.
-   */
+  @Override
   boolean awaitOutcomes(Duration timeout) throws InterruptedException {
     lock.lock();
     try {
@@ -244,38 +181,19 @@ final class PublishPipeline {
     return openRun != null || !waitingRuns.isEmpty() || !timedOutRuns.isEmpty();
   }
 
-  void onConnected(Connection newConnection, ServerFrame.Welcome welcome) {
-    runLocked(
-        () -> {
-          connection = newConnection;
-          clusterId = welcome.clusterId();
-          // The app published the open run at the previous server.
-          sealOpenRun();
-          state.setServer(welcome.server(), welcome.site());
-          refreshServerFrontier(newConnection);
-          if (!closed) {
-            startSession();
-          }
-        });
+  @Override
+  void changeServer(ServerFrame.Welcome welcome) {
+    limits = welcome.limits();
+    // The app published the open run at the previous server.
+    sealOpenRun();
+    state.setServer(welcome.server(), welcome.site());
   }
 
-  void onDisconnected() {
-    runLocked(
-        () -> {
-          connection = null;
-          retryPending = false;
-          state.endSession();
-        });
-  }
-
-  /**
-   * Passes a due frontier query to {@code querySink}, adds the runs to write after it to {@code
-   * output}, and returns the nanoseconds until the next write.
-   */
+  @Override
   long pollTransmissions(
       int windowBytes,
       Consumer<ClientFrame> querySink,
-      List<ProducerState.Transmission<PendingRun>> output) {
+      List<ProducerState.Transmission<? extends RunBlock>> output) {
     return callLocked(
         () -> {
           long nowNanos = System.nanoTime();
@@ -302,102 +220,27 @@ final class PublishPipeline {
         });
   }
 
-  /** {@code namedMessages} is null unless the producer is named. */
-  void onStored(
-      @Nullable List<ProducerRun> namedMessages,
-      ServerFrame.Stored stored,
-      List<FirstCopy> firstCopies) {
-    runLocked(
-        () -> {
-          storedIdRuns =
-              namedMessages == null
-                  ? List.of(new ProducerRun(producer, stored.firstSequence(), stored.count()))
-                  : namedMessages;
-          storedFirstCopies = firstCopies;
-          state.onStored(stored, firstCopies);
-          if (hasUnsentRuns()) {
-            signalWriterUnlessLingering();
-          }
-        });
+  @Override
+  void applyStored(ServerFrame.Stored stored, List<FirstCopy> firstCopies) {
+    storedFirstCopies = firstCopies;
+    state.onStored(stored, firstCopies);
+    if (hasUnsentRuns()) {
+      signalWriterUnlessLingering();
+    }
   }
 
-  void onFrontier(ServerFrame.SessionFrontier answer) {
-    runLocked(
-        () -> {
-          state.onFrontier(answer);
-          if (answer.session() == ProducerState.REFRESH_QUERY.session()) {
-            refreshPending = false;
-          } else {
-            // A server that answers queries can still be unable to store the runs in flight.
-            progressed |= state.getInFlightRunCount() == 0;
-            signalWriter();
-          }
-        });
-  }
-
-  void onWaiting(ServerFrame.PublishWaiting waiting) {
-    runLocked(
-        () -> {
-          progressed = true;
-          if (waiting.windowBytes() > 0) {
-            throttledAtNanos = System.nanoTime();
-            state.onThrottled(waiting.windowBytes());
-          }
-        });
-  }
-
-  void onRefused(ServerFrame.Refused refused) {
-    runLocked(
-        () -> {
-          sealOpenRun();
-          ProducerState.Retry retry = state.onRefused(refused);
-          if (retry != ProducerState.Retry.NONE) {
-            unknownReason = refused.reason().getCode();
-          }
-          if (retry == ProducerState.Retry.AT_NEXT_SERVER) {
-            scheduleRetry(false, 0);
-          } else if (retry == ProducerState.Retry.AFTER_SPLIT) {
-            scheduleRetry(true, 0);
-          } else if (retry != ProducerState.Retry.NONE) {
-            scheduleRetry(retry == ProducerState.Retry.AT_SAME_SERVER, retryDelayNanos);
-            throttledAtNanos = retryAtSameServer ? System.nanoTime() : throttledAtNanos;
-            retryDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * retryDelayNanos);
-          }
-        });
-  }
-
-  /**
-   * Runs timeouts and retries. Returns whether runs waited for the server with no news of them
-   * since the last call.
-   */
-  boolean advanceTime() {
-    return callLocked(
-        () -> {
-          if (bufferedBytes > 0) {
-            long nowNanos = System.nanoTime();
-            reportTimeouts(nowNanos - options.publishTimeout.toNanos());
-            if (retryPending && nowNanos - retryAtNanos >= 0) {
-              retry();
-            }
-          }
-          if (connection != null
-              && !refreshPending
-              && System.nanoTime() - refreshedAtNanos >= REFRESH_INTERVAL_NANOS) {
-            refreshServerFrontier(connection);
-          }
-          boolean stalled =
-              (state.getInFlightRunCount() > 0 || state.isQueryPending()) && !progressed;
-          progressed = false;
-          return stalled;
-        });
+  @Override
+  ProducerState.Retry applyRefusal(ServerFrame.Refused refused) {
+    sealOpenRun();
+    return state.onRefused(refused);
   }
 
   /** Refuses what was never transmitted, and reports the rest as unknown. */
+  @Override
   void close() {
     runLocked(
         () -> {
           closed = true;
-          retryPending = false;
           sealOpenRun();
           state.endSession();
           state.refuseUnsent(CLOSED);
@@ -418,7 +261,7 @@ final class PublishPipeline {
       Frontier after,
       Consumer<PublishOutcome> callback) {
     ByteBuffer payload = message.payload();
-    Frontier firstToken = message.firstToken() == null ? null : after;
+
     lock.lock();
     try {
       Run<PendingRun> head = state.findRefusableHead();
@@ -441,16 +284,15 @@ final class PublishPipeline {
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null
           && (!openRun.hasFreeSpace(subject.length, contentBytes)
-              || !Objects.equals(firstToken, openRunFirstToken)
               || openRun.getRetainedSubjectHashes().size() == ClientProtocol.MAX_QUERY_SUBJECTS
-              || state.isRunComplete(openRun.getCount(), openRun.getBlockBytes()))) {
+              || openRun.getBlockBytes() >= state.getMaxRunBytes())) {
         sealOpenRun();
       }
       PendingRun run = openRun;
       if (run == null) {
         run = new PendingRun(Math.max(contentBytes, nextRunCapacity));
         openRun = run;
-        openRunFirstToken = firstToken;
+
         bufferedBytes += run.getChargedBytes();
         signalWriterUnlessLingering();
       }
@@ -521,7 +363,7 @@ final class PublishPipeline {
     PendingRun run = openRun;
     if (run != null) {
       openRun = null;
-      state.enqueue(run.getCount(), run.getBlockBytes(), openRunFirstToken, run);
+      state.enqueue(run.getCount(), run.getBlockBytes(), run);
       waitingRuns.add(run);
       unsentBytes += run.getBlockBytes();
       // A token can end a run early, which must not make the next ones small.
@@ -534,7 +376,7 @@ final class PublishPipeline {
   }
 
   private void pollSealedRuns(
-      int windowBytes, List<ProducerState.Transmission<PendingRun>> output) {
+      int windowBytes, List<ProducerState.Transmission<? extends RunBlock>> output) {
     ProducerState.Transmission<PendingRun> transmission;
     while ((transmission = state.pollTransmission(windowBytes)) != null) {
       output.add(transmission);
@@ -559,15 +401,17 @@ final class PublishPipeline {
     }
   }
 
-  private void reportTimeouts(long expiredStartNanos) {
+  @Override
+  void reportTimeouts(long nowNanos) {
+    long expiredStartNanos = nowNanos - options.publishTimeout.toNanos();
     if (openRun != null && openRun.getStartNanos() - expiredStartNanos <= 0) {
       sealOpenRun();
     }
     refuseIfThrottled(expiredStartNanos);
-    if (unknownReason.equals(RefusalReason.CATCHING_UP.getCode())) {
+    if (getUnknownReason().equals(RefusalReason.CATCHING_UP.getCode())) {
       refuseIfExpired(expiredStartNanos, RefusalReason.CATCHING_UP);
     }
-    String reason = connection == null ? "disconnected" : unknownReason;
+    String reason = connection == null ? "disconnected" : getUnknownReason();
     while (!waitingRuns.isEmpty()) {
       PendingRun run = waitingRuns.iterator().next();
       if (run.getStartNanos() - expiredStartNanos > 0) {
@@ -592,52 +436,6 @@ final class PublishPipeline {
     if (head != null && head.messages().getStartNanos() - expiredStartNanos <= 0) {
       sealOpenRun();
       state.refuseUnsent(Refusal.createFromServer(reason));
-    }
-  }
-
-  private void scheduleRetry(boolean atSameServer, long delayNanos) {
-    retryPending = true;
-    retryAtSameServer = atSameServer;
-    retryAtNanos = System.nanoTime() + delayNanos;
-    if (delayNanos == 0) {
-      retry();
-    }
-  }
-
-  /** Waits for the outcomes of the runs before the refused one, which a new session would lose. */
-  private void retry() {
-    if (state.getInFlightRunCount() > 0) {
-      return;
-    }
-    if (options.servers.size() > 1 && !retryAtSameServer) {
-      leaveServer();
-    } else {
-      startSession();
-    }
-  }
-
-  private void leaveServer() {
-    retryPending = false;
-    if (connection != null) {
-      connection.close("the server refused messages: " + unknownReason);
-    }
-  }
-
-  private void startSession() {
-    retryPending = false;
-    state.startSession();
-    signalWriter();
-  }
-
-  private void refreshServerFrontier(Connection target) {
-    refreshPending = true;
-    refreshedAtNanos = System.nanoTime();
-    target.send(ProducerState.REFRESH_QUERY);
-  }
-
-  private void signalWriter() {
-    if (connection != null) {
-      connection.signalWriter();
     }
   }
 
@@ -681,34 +479,14 @@ final class PublishPipeline {
         });
   }
 
-  private void runLocked(Runnable action) {
-    lock.lock();
-    try {
-      action.run();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private <T> T callLocked(Supplier<T> action) {
-    lock.lock();
-    try {
-      return action.get();
-    } finally {
-      lock.unlock();
-    }
-  }
-
   private final class OutcomeListener implements ProducerState.Listener<PendingRun> {
     @Override
     public void onStored(Run<PendingRun> run, ServerFrame.Stored stored) {
-      unknownReason = "timeout";
-      retryDelayNanos = MIN_RETRY_NANOS;
+
       run.messages().recycleBuffer();
       long storedClusterId = clusterId;
-      List<ProducerRun> idRuns = storedIdRuns;
+
       List<FirstCopy> firstCopies = storedFirstCopies;
-      progressed = true;
       finishRun(
           run.messages(),
           () ->
@@ -716,7 +494,7 @@ final class PublishPipeline {
                   .complete(
                       index ->
                           new PublishOutcome.Stored(
-                              storedClusterId, idRuns, stored, firstCopies, index)));
+                              storedClusterId, boundProducer, stored, firstCopies, index)));
       reportDueRefusals();
     }
 
@@ -749,13 +527,10 @@ final class PublishPipeline {
     @Override
     public void onRefused(Run<PendingRun> run, Refusal refusal) {
       refusalCount++;
-      progressed = true;
+      recordProgress();
       PendingRun messages = run.messages();
       PublishOutcome outcome = new PublishOutcome.Refused(refusal.reason(), refusal.detail());
-      Runnable report =
-          state.isPossiblyStored(run.firstSequence(), refusal)
-              ? () -> messages.abandon(refusal.reason(), createFailure(refusal))
-              : () -> messages.complete(index -> outcome);
+      Runnable report = () -> messages.complete(index -> outcome);
       if (waitingRuns.contains(messages)) {
         deferredRefusals.put(messages, report);
         reportDueRefusals();

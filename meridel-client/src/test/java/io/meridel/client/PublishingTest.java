@@ -298,56 +298,7 @@ class PublishingTest {
   }
 
   @Test
-  void anOutboxResendsWithItsFirstToken() throws Exception {
-    server.setFrontier(Frontier.of(2, 9));
-    try (MeridelClient client =
-        MeridelClient.connect(new ClientOptions(server.getAddress()).setProducer("yard", 1))) {
-      Frontier first = Frontier.of(1, 5);
-      client.publish(
-          OutgoingMessage.createDeletion("hold")
-              .withFirstToken(new Token(ScriptedServer.CLUSTER_ID, first)),
-          outcome -> {});
-      assertThat(server.takeFrame(ClientFrame.DeclareUnknownPast.class).past().lastResendSequence())
-          .isZero();
-      assertThat(server.takeFrame(ClientFrame.ResendRetained.class).firstToken()).isEqualTo(first);
-      assertThat(server.takeFrame(ClientFrame.PublishNamed.class).token()).isEqualTo(first);
-      client.close(Duration.ZERO);
-    }
-  }
-
-  @Test
-  void aFullBufferLeavesPossibleResendsUnknown() throws Exception {
-    try (MeridelClient client =
-        MeridelClient.connect(
-            new ClientOptions(server.getAddress())
-                .setProducer("yard", 1, 4)
-                .setMaxBufferedBytes(1 << 20)
-                .setPublishTimeout(Duration.ofMillis(50)))) {
-      client.publish(OutgoingMessage.of("first", new byte[1 << 20]), outcome -> {});
-      assertAbandoned(client.publish("second", PAYLOAD), "buffer_full");
-      assertAbandoned(client.publish("third", PAYLOAD), "buffer_full");
-      assertRefused(client.publish("new", PAYLOAD), "buffer_full");
-      client.close(Duration.ZERO);
-    }
-  }
-
-  @Test
-  void anExpiredNumberLeavesPossibleResendsUnknown() throws Exception {
-    try (MeridelClient client =
-        MeridelClient.connect(new ClientOptions(server.getAddress()).setProducer("yard", 1, 2))) {
-      CompletableFuture<PublishOutcome> resend = client.publish("resend", PAYLOAD);
-      assertThat(server.takeFrame(ClientFrame.DeclareUnknownPast.class).past().lastResendSequence())
-          .isPositive();
-      ClientFrame.PublishNamed run = server.takeFrame(ClientFrame.PublishNamed.class);
-      CompletableFuture<PublishOutcome> successor = client.publish("new", PAYLOAD);
-      server.sendFrame(new ServerFrame.Refused(run.session(), 1, RefusalReason.SEQUENCE_EXPIRED));
-      assertAbandoned(resend, "sequence_expired");
-      assertRefused(successor, "sequence_expired");
-    }
-  }
-
-  @Test
-  void anUnpairedSurrogateIsRejectedInHeadersAndProducerNames() throws Exception {
+  void anUnpairedSurrogateIsRejectedInHeaders() throws Exception {
     try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
       for (Header header : List.of(new Header("\uD800", "a"), new Header("a", "b\uDC00"))) {
         assertRefused(
@@ -356,8 +307,6 @@ class PublishingTest {
         client.resumePublishing();
       }
     }
-    assertThatThrownBy(() -> new ClientOptions(server.getAddress()).setProducer("yard\uD800", 1))
-        .hasMessageContaining("unpaired surrogate");
   }
 
   @Test
@@ -369,12 +318,8 @@ class PublishingTest {
     OutgoingMessage message = OutgoingMessage.of("release", PAYLOAD);
     try (MeridelClient client = MeridelClient.connect(server.getAddress())) {
       assertThatThrownBy(() -> client.includeToken(token)).hasMessageContaining("16384 entries");
-      for (OutgoingMessage large :
-          List.of(message.withAfter(token), message.withFirstToken(token))) {
-        assertRefused(client.publish(large), "too_large");
-        assertRefused(client.publish(message), "too_large");
-        client.resumePublishing();
-      }
+      assertRefused(client.publish(message.withAfter(token)), "too_large");
+      assertRefused(client.publish(message), "too_large");
     }
   }
 
@@ -507,14 +452,6 @@ class PublishingTest {
     while (!client.publish("probe", PAYLOAD).isDone()) {
       Thread.sleep(1);
     }
-  }
-
-  private static void assertAbandoned(
-      CompletableFuture<PublishOutcome> outcome, String expectedReason) throws Exception {
-    assertThat(outcome.get()).isInstanceOf(PublishOutcome.Unknown.class);
-    PublishOutcome.Unknown unknown = (PublishOutcome.Unknown) outcome.get();
-    assertThat(unknown.reason()).isEqualTo(expectedReason);
-    assertThatThrownBy(unknown.finalOutcome()::get).hasMessageContaining(expectedReason);
   }
 
   private static void assertRefused(

@@ -26,7 +26,7 @@ enum Check {
   TOKENS("token comparisons agree with causal order", "comparisons"),
   SESSIONS("a subscription ends only for a documented cause", "subscriptions"),
   CONTENT("subjects and payloads arrive as they were sent", "deliveries"),
-  PRODUCERS("a reused number has a new id, and a resend the same", "conditions"),
+
   FILTERS("a durable subscription refuses other filters", "attachments"),
   RETIREMENT("a durable subscription outlasts its retired server", "subscriptions"),
   QUIET("a filtered cursor advances without matches", "conditions"),

@@ -158,7 +158,7 @@ public final class CheckCommand implements Callable<Integer> {
     new RosterChecker(history, report).checkTemporaryServers();
     new StatusChecker(history, topology, report).checkServers();
     new MembershipChecker(history, topology, exemptTopology, report).checkSamples();
-    new ProducerChecker(history, topology, report).checkReusedNames();
+
     new CursorChecker(history, topology, report).checkCursors();
     new MqttSessionChecker(history, topology, exemptTopology, report).checkSessions();
     new LivenessChecker(history, exemptTopology, report).checkTimeLimits();

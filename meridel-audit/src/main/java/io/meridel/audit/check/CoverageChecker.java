@@ -1,8 +1,6 @@
 package io.meridel.audit.check;
 
 import io.meridel.audit.record.Event.IdleResumed;
-import io.meridel.audit.record.Event.NameReused;
-import io.meridel.audit.record.Event.Outcome;
 import io.meridel.audit.record.Event.Overloaded;
 import io.meridel.audit.record.Event.QuietPeriod;
 import io.meridel.audit.record.Event.Result;
@@ -20,12 +18,8 @@ import java.util.stream.IntStream;
 record CoverageChecker(History history, Topology topology, Report report) {
   void checkClients() {
     BitSet publishers = new BitSet();
-    boolean hasReusedName = !history.getEvents(NameReused.class).isEmpty();
     history.bursts.stream()
-        .filter(
-            burst ->
-                history.getResult(burst.firstMessage()) == Result.STORED
-                    || (hasReusedName && hasConflict(burst)))
+        .filter(burst -> history.getResult(burst.firstMessage()) == Result.STORED)
         .forEach(burst -> publishers.set(burst.getPublisher()));
     for (int server = 0; server < history.getServerCount(); server++) {
       for (PublisherKind kind : PublisherKind.values()) {
@@ -54,12 +48,6 @@ record CoverageChecker(History history, Topology topology, Report report) {
         Check.COVERAGE,
         !history.getEvents(Stable.class).isEmpty(),
         () -> "no awaitStable completed");
-  }
-
-  /** Another recorder can be the first to use each of the shared producer names. */
-  private boolean hasConflict(History.Burst burst) {
-    Outcome outcome = history.getOutcome(burst.firstMessage());
-    return outcome != null && outcome.reason().equals("sequence_conflict");
   }
 
   private void checkQuietSubscribers(int server) {

@@ -121,24 +121,6 @@ public sealed interface Event {
    */
   record Compared(MessageKey message, boolean dependent, String order) implements Event {}
 
-  /**
-   * A message that was stored under a {@code producer} name that other publishers use too.
-   *
-   * @param lastSequence the answer of {@code getLastSequence} between {@code start} and {@code
-   *     end}; null without an answer, or if the message was held
-   * @param resendAnswer the id or the refusal reason of an identical resend; null without one
-   */
-  record NameReused(
-      int start,
-      int end,
-      MessageKey message,
-      String producer,
-      int sequence,
-      String id,
-      @Nullable Long lastSequence,
-      @Nullable String resendAnswer)
-      implements Event {}
-
   /** The answer to an attachment to the durable subscription {@code name} with other filters. */
   record FilterChanged(int time, String name, boolean accepted) implements Event {}
 

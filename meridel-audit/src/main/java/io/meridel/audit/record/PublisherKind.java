@@ -10,14 +10,10 @@ public enum PublisherKind {
   MQTT3,
   /** A Java client that lists all servers, also subscribes, and passes tokens. */
   FAILOVER,
-  /** A named producer that closes abruptly and resends its outbox at a random server. */
-  ROAMING,
-  /** The same as {@link #ROAMING} over MQTT 5. */
+  /** An MQTT 5 client that closes abruptly and resends its outbox at a random server. */
   MQTT5,
   /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */
   MOVING_SESSION,
-  /** Sends its own content under a producer name and numbers that all recorders use. */
-  REUSED_NAME,
   /** New producers that each send once, after a token from a server outside the view. */
   CROWD,
   /** Sends large messages during the periods of overload only. */

@@ -72,10 +72,8 @@ final class ServerRecorder {
               new NativePublisher(
                   recording, PublisherKind.FAILOVER, failoverClient, failover.log, pinned),
               new Mqtt3Publisher(recording, pinned.log),
-              new RoamingPublisher(recording, pinned),
               new Mqtt5Publisher(recording, pinned),
               new MovingSessionPublisher(recording),
-              new ReusedNamePublisher(recording),
               new CrowdPublisher(recording, sampler, load.heldProducerCount),
               new FloodPublisher(recording, load));
       StateReader stateReader = new StateReader(recording);

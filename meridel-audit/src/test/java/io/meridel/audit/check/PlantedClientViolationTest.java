@@ -3,7 +3,6 @@ package io.meridel.audit.check;
 import static io.meridel.audit.check.SampleRun.CREW;
 import static io.meridel.audit.check.SampleRun.HOLD;
 import static io.meridel.audit.check.SampleRun.RELEASE;
-import static io.meridel.audit.check.SampleRun.SEND_TIME;
 import static io.meridel.audit.record.Event.ConnectResult.FAILED;
 import static io.meridel.audit.record.Event.ConnectResult.SESSION_ABSENT;
 import static io.meridel.audit.record.Event.ConnectResult.SESSION_PRESENT;
@@ -16,7 +15,6 @@ import io.meridel.audit.record.Event.FilterChanged;
 import io.meridel.audit.record.Event.IdleResumed;
 import io.meridel.audit.record.Event.MqttClosed;
 import io.meridel.audit.record.Event.MqttConnect;
-import io.meridel.audit.record.Event.NameReused;
 import io.meridel.audit.record.Event.QuietPeriod;
 import io.meridel.audit.record.Event.Reattached;
 import io.meridel.audit.record.Event.Result;
@@ -31,12 +29,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Plants violations of the promises for producer names, cursors and persistent MQTT sessions. */
+/** Plants violations of the promises for resends, cursors and persistent MQTT sessions. */
 class PlantedClientViolationTest {
-  private static final MessageKey FIRST_USE =
-      new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(0), 1);
-  private static final MessageKey SECOND_USE =
-      new MessageKey(PublisherKind.REUSED_NAME.getPublisherIndex(2), 1);
+  private static final MessageKey FIRST_SEND =
+      new MessageKey(PublisherKind.CROWD.getPublisherIndex(0), 1);
+  private static final MessageKey SECOND_SEND =
+      new MessageKey(PublisherKind.CROWD.getPublisherIndex(2), 1);
   private static final MessageKey MQTT_HOLD =
       new MessageKey(PublisherKind.MOVING_SESSION.getPublisherIndex(0), 1);
   private static final MessageKey MQTT_RELEASE = new MessageKey(MQTT_HOLD.publisher(), 2);
@@ -51,13 +49,9 @@ class PlantedClientViolationTest {
     run.extraEvents.addAll(List.of(events));
   }
 
-  private void reuseName(String id, long lastSequence, String resendAnswer) {
-    run.addSend(FIRST_USE, 0, null, null);
-    run.addSend(SECOND_USE, 0, null, null);
-    addEvents(
-        new NameReused(SEND_TIME, SEND_TIME, FIRST_USE, "yard", 1, "x:1", 1L, "x:1"),
-        new NameReused(
-            SEND_TIME, SEND_TIME, SECOND_USE, "yard", 1, id, lastSequence, resendAnswer));
+  private void addResentMessages() {
+    run.addSend(FIRST_SEND, 0, null, null);
+    run.addSend(SECOND_SEND, 0, null, null);
   }
 
   private void subscribeSession(MessageKey... order) {
@@ -81,32 +75,25 @@ class PlantedClientViolationTest {
 
   @Test
   void detectsStoredMessageDroppedAsResend() {
-    reuseName("y:1", 1, "y:1");
+    addResentMessages();
     assertFailedChecks();
-    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, FIRST_USE));
+    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, FIRST_SEND));
     assertFailedChecks(Check.P2, Check.P7);
   }
 
   @Test
   void detectsResendDeliveredTwice() {
-    reuseName("y:1", 1, "y:1");
-    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, FIRST_USE, SECOND_USE, SECOND_USE));
+    addResentMessages();
+    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, FIRST_SEND, SECOND_SEND, SECOND_SEND));
     assertFailedChecks(Check.P4_ONCE);
   }
 
   @Test
-  void detectsDeliveryOfRefusedReuse() {
-    run.addSend(SECOND_USE, 0, null, null);
-    run.setOutcome(SECOND_USE, Result.REFUSED);
-    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, SECOND_USE));
+  void detectsDeliveryOfRefusedMessage() {
+    run.addSend(SECOND_SEND, 0, null, null);
+    run.setOutcome(SECOND_SEND, Result.REFUSED);
+    run.orders.put("a/REPLAY", List.of(HOLD, RELEASE, CREW, SECOND_SEND));
     assertFailedChecks(Check.P9_REFUSAL);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"x:1, 1, x:1", "y:1, 0, y:1", "y:1, 1, z:1", "y:1, 1, sequence_conflict"})
-  void detectsWrongAnswerToNamedProducer(String id, long lastSequence, String resendAnswer) {
-    reuseName(id, lastSequence, resendAnswer);
-    assertFailedChecks(Check.PRODUCERS);
   }
 
   @Test

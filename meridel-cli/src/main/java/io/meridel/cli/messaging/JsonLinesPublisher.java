@@ -1,7 +1,6 @@
 package io.meridel.cli.messaging;
 
 import io.meridel.client.MeridelClient;
-import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes input lines as one pipeline, and writes one outcome for each, in order. */
@@ -22,17 +20,13 @@ final class JsonLinesPublisher {
   private final MeridelClient client;
   private final JsonLinesWriter writer;
   private final boolean retainsByDefault;
-  private final UnaryOperator<OutgoingMessage> tokenSetter;
+
   private final BlockingQueue<PendingLine> pendingLines =
       new ArrayBlockingQueue<>(MAX_PENDING_LINES);
   private volatile @Nullable Throwable readFailure;
 
-  JsonLinesPublisher(
-      MeridelClient client,
-      JsonLinesWriter writer,
-      boolean retainsByDefault,
-      UnaryOperator<OutgoingMessage> tokenSetter) {
-    this.tokenSetter = tokenSetter;
+  JsonLinesPublisher(MeridelClient client, JsonLinesWriter writer, boolean retainsByDefault) {
+
     this.retainsByDefault = retainsByDefault;
     this.client = client;
     this.writer = writer;
@@ -115,9 +109,7 @@ final class JsonLinesPublisher {
           return;
         }
         outcome =
-            successorOutcome != null
-                ? successorOutcome
-                : client.publish(tokenSetter.apply(parser.parseLine(line)));
+            successorOutcome != null ? successorOutcome : client.publish(parser.parseLine(line));
       } catch (InvalidLineException e) {
         outcome = createRefusal(e.getReason(), String.valueOf(e.getMessage()));
         if (successorOutcome == null) {

@@ -76,7 +76,7 @@ final class MessageLineParser {
     ByteBuffer payload = null;
     List<Header> headers = null;
     Token after = null;
-    Token firstToken = null;
+
     Boolean retain = null;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.VALUE_NULL || IGNORED_FIELDS.contains(field)) {
@@ -93,13 +93,15 @@ final class MessageLineParser {
                     "payload or payloadBase64", payload, decodeBase64(readString(parser, field)));
         case "headers" -> headers = requireFirst(field, headers, readHeaders(parser));
         case "after" -> after = requireFirst(field, after, readToken(parser, field));
-        case "firstToken" -> firstToken = requireFirst(field, firstToken, readToken(parser, field));
+        case "firstToken" ->
+            throw new InvalidLineException(
+                "field \"firstToken\" was removed in 0.4.0; use --outbox FILE, which keeps the token");
         case "retain" -> retain = requireFirst(field, retain, readBoolean(parser, field));
         default ->
             throw new InvalidLineException(
                 "unknown field \""
                     + field
-                    + "\"; expected subject, payload, payloadBase64, headers, after, firstToken or retain");
+                    + "\"; expected subject, payload, payloadBase64, headers, after or retain");
       }
     }
     if (subject == null || payload == null) {
@@ -107,8 +109,7 @@ final class MessageLineParser {
           "field \"" + (subject == null ? "subject" : "payload") + "\" is missing or null");
     }
     OutgoingMessage message =
-        new OutgoingMessage(
-            subject, payload, headers == null ? List.of() : headers, after, firstToken);
+        new OutgoingMessage(subject, payload, headers == null ? List.of() : headers, after);
     if (Boolean.FALSE.equals(retain) && message.isRetained()) {
       throw new InvalidLineException("\"retain\" is false, but the header meridel-retain is 1");
     }

@@ -6,7 +6,6 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.client.Token;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -15,9 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,9 +35,7 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Option(
       names = "--jsonl",
-      description =
-          "Read {\"subject\", \"payload\", \"headers\"?, \"after\"?, \"firstToken\"?,"
-              + " \"retain\"?} lines.")
+      description = "Read {\"subject\", \"payload\", \"headers\"?, \"after\"?, \"retain\"?} lines.")
   private boolean jsonLines;
 
   @Option(
@@ -55,39 +50,11 @@ public final class PublishCommand implements Callable<Integer> {
   private List<String> afterTokens = new ArrayList<>();
 
   @Option(
-      names = "--first-token",
-      paramLabel = "TOKEN",
-      description =
-          "The output of meridel token from before the messages were first published. Pass it each"
-              + " time, so that a resend keeps its causal past.")
-  private @Nullable String firstTokenText;
-
-  @Option(
       names = "--timeout",
       defaultValue = "30s",
       paramLabel = "DURATION",
       description = "When a message's outcome is reported as unknown (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
-
-  @Option(
-      names = "--producer",
-      paramLabel = "NAME",
-      description = "Name the producer, so that a message that is sent again is delivered once.")
-  private @Nullable String producer;
-
-  @Option(
-      names = "--first-sequence",
-      paramLabel = "N",
-      description = "The first message's sequence number. A producer counts from 1 with no gaps.")
-  private @Nullable Long firstSequence;
-
-  @Option(
-      names = "--first-new-sequence",
-      paramLabel = "N",
-      description =
-          "Declare that numbers from N on were never sent, so that a server can refuse them"
-              + " and they need no --first-token.")
-  private @Nullable Long firstNewSequence;
 
   @Parameters(index = "0", arity = "0..1", paramLabel = "SUBJECT")
   private @Nullable String subject;
@@ -100,9 +67,6 @@ public final class PublishCommand implements Callable<Integer> {
     OutgoingMessage message = createArgumentMessage();
     List<Token> tokens =
         afterTokens.stream().map(text -> ArgumentText.parseToken("--after", text)).toList();
-    Token firstToken =
-        firstTokenText == null ? null : ArgumentText.parseToken("--first-token", firstTokenText);
-    UnaryOperator<OutgoingMessage> tokenSetter = line -> setFirstToken(line, firstToken, tokens);
     // System.out would hide write errors.
     JsonLinesWriter writer = new JsonLinesWriter(new FileOutputStream(FileDescriptor.out));
     MeridelClient client = MeridelClient.connect(createClientOptions());
@@ -110,11 +74,9 @@ public final class PublishCommand implements Callable<Integer> {
     try {
       tokens.forEach(client::includeToken);
       if (message == null) {
-        failure =
-            new JsonLinesPublisher(client, writer, retain, tokenSetter).publishLines(System.in);
+        failure = new JsonLinesPublisher(client, writer, retain).publishLines(System.in);
       } else {
-        PublishOutcome outcome =
-            client.publish(tokenSetter.apply(retain ? message.withRetain() : message)).join();
+        PublishOutcome outcome = client.publish(retain ? message.withRetain() : message).join();
         writer.writeOutcome(outcome);
         writer.flush();
         failure = JsonLinesPublisher.describeFailure(outcome);
@@ -126,18 +88,6 @@ public final class PublishCommand implements Callable<Integer> {
       throw new CommandException(failure);
     }
     return 0;
-  }
-
-  /** A fixed past includes the {@code --after} tokens, so that a retained message replaces them. */
-  private static OutgoingMessage setFirstToken(
-      OutgoingMessage message, @Nullable Token defaultToken, List<Token> afterTokens) {
-    Token token = message.firstToken() != null ? message.firstToken() : defaultToken;
-    if (token == null) {
-      return message;
-    }
-    Frontier past =
-        afterTokens.stream().map(Token::frontier).reduce(token.frontier(), Frontier::join);
-    return message.withFirstToken(new Token(token.clusterId(), past));
   }
 
   private @Nullable OutgoingMessage createArgumentMessage() {
@@ -154,18 +104,6 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private ClientOptions createClientOptions() {
-    ClientOptions options =
-        connection.createClientOptions().setPublishTimeout(timeout).setOverloadTimeout(timeout);
-    if (producer != null && firstSequence != null) {
-      return options.setProducer(
-          ArgumentText.requireDecoded("--producer", producer),
-          firstSequence,
-          Objects.requireNonNullElse(firstNewSequence, Long.MAX_VALUE));
-    }
-    if (producer != null || firstSequence != null || firstNewSequence != null) {
-      throw new ParameterException(
-          spec.commandLine(), "a named producer requires both --producer and --first-sequence");
-    }
-    return options;
+    return connection.createClientOptions().setPublishTimeout(timeout).setOverloadTimeout(timeout);
   }
 }

@@ -22,7 +22,6 @@ import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.security.Credentials;
 import io.meridel.server.security.SecurityDirectory;
-import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -153,28 +152,6 @@ class SecuredClusterTest {
             "--count",
             "1");
     assertThat(denied.exitCode()).isOne();
-  }
-
-  @Test
-  void deduplicatesAProducerNameOnlyWithinItsUser() throws Exception {
-    List<MessageId> storedIds = new ArrayList<>();
-    for (String user : List.of("crew", "app", "crew", "admin")) {
-      try (MeridelClient publisher =
-          MeridelClient.connect(createOptions(0, user).setProducer("outbox", 1))) {
-        storedIds.add(
-            ((PublishOutcome.Stored) publisher.publish("crew/outbox", new byte[1]).get()).getId());
-      }
-    }
-    assertThat(storedIds.remove(2)).isEqualTo(storedIds.getFirst());
-
-    try (MeridelClient subscriber = connect(1, "app")) {
-      BlockingQueue<MessageId> ids = new LinkedBlockingQueue<>();
-      subscriber.subscribe(
-          new SubscriptionOptions().addFilter("crew/outbox"), message -> ids.add(message.getId()));
-      assertThat(List.of(ids.take(), ids.take(), ids.take()))
-          .doesNotHaveDuplicates()
-          .containsExactlyInAnyOrderElementsOf(storedIds);
-    }
   }
 
   @Test

@@ -4,10 +4,8 @@ import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
@@ -36,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * the next one names it. Until an answer follows it, so does each session's {@link UnknownPast}.
  *
  * <p>A run is refused only if no session can have appended it. Its sequence numbers are then free,
- * and are reused after {@link #resume}, so that the producer never skips a number.
+ * and are reused after {@link #resume}, so that the producer never skips a number. A run from
+ * {@link #enqueueFixed} is never refused, since another process may have transmitted it.
  *
  * @param <T> the caller's representation of a run's messages
  */
@@ -51,10 +50,6 @@ public final class ProducerState<T> {
   /** The window of a session until its first outcome, which bounds the cost of a failed retry. */
   static final int INITIAL_WINDOW_BYTES = 1 << 20;
 
-  /** Servers keep the digests of all messages that a named producer may have to resend. */
-  private static final int MAX_NAMED_IN_FLIGHT_BEFORE_RUN =
-      NamedIds.MIN_RETAINED_DIGESTS - NamedIds.MAX_RUN_MESSAGES;
-
   /** Reasons that say nothing about other servers. */
   private static final Set<RefusalReason> SERVER_LOCAL_REASONS =
       EnumSet.of(
@@ -64,19 +59,22 @@ public final class ProducerState<T> {
           RefusalReason.DISK_FULL,
           RefusalReason.NO_SECOND_SERVER);
 
-  /** Reasons that apply to the resends of an earlier process too: its number is in use. */
-  private static final Set<RefusalReason> NUMBERING_REASONS =
-      EnumSet.of(RefusalReason.SEQUENCE_CONFLICT, RefusalReason.SEQUENCE_EXPIRED);
+  /** Reasons that may concern one message of a run. */
+  private static final Set<RefusalReason> MESSAGE_REASONS =
+      EnumSet.of(
+          RefusalReason.RETAINED_QUOTA,
+          RefusalReason.NOT_AUTHORIZED,
+          RefusalReason.TOO_LARGE,
+          RefusalReason.INVALID_MESSAGE);
 
-  private final boolean named;
   private final CausalContext context;
-  private final long firstNewSequence;
+
   private final int serverCount;
   private final Listener<T> listener;
   private final Deque<Transmission<T>> inFlight = new ArrayDeque<>();
   private final Deque<Run<T>> unsent = new ArrayDeque<>();
 
-  private long nextSequence;
+  private long nextSequence = 1;
   private Frontier lastAcknowledgedToken = Frontier.EMPTY;
   private long lastAcknowledgedSequence = -1;
 
@@ -95,12 +93,6 @@ public final class ProducerState<T> {
   /** The last number that this session's pending frontier query covers, or -1 without a query. */
   private long queriedSequence = -1;
 
-  /** The number that the app assumes for its next message while there is a refusal. */
-  private long nextRefusedSequence;
-
-  /** The number under which a server has last found other content. */
-  private long conflictingSequence;
-
   private ServerContact contact = new ServerContact(Ids.NONE, "");
   private long session;
   private boolean sessionOpen;
@@ -110,48 +102,53 @@ public final class ProducerState<T> {
   /** The window that an overloaded server has set. It doubles with each window of outcomes. */
   private long grantedWindowBytes = Integer.MAX_VALUE;
 
-  /**
-   * Creates a producer with no session.
-   *
-   * @param firstNewSequence messages below it may have been transmitted by an earlier process
-   */
-  public ProducerState(
-      boolean named,
-      long firstSequence,
-      long firstNewSequence,
-      int serverCount,
-      CausalContext context,
-      Listener<T> listener) {
-    this.named = named;
-    this.nextSequence = firstSequence;
-    this.firstNewSequence = firstNewSequence;
+  /** Creates a producer with no session, whose first sequence number is 1. */
+  public ProducerState(int serverCount, CausalContext context, Listener<T> listener) {
     this.serverCount = serverCount;
     this.context = context;
     this.listener = listener;
   }
 
-  /** Appends a run that depends on the current context. Requires that there is no refusal. */
-  public Run<T> enqueue(int count, int blockBytes, T messages) {
-    return enqueue(count, blockBytes, null, messages);
+  /**
+   * Ends the session, drops all runs without an outcome, and continues at {@code firstSequence},
+   * possibly of another producer id. Every run then follows {@code previousToken}, which is empty
+   * or covers that producer's previous message.
+   */
+  public void restart(long firstSequence, Frontier previousToken) {
+    endSession();
+    unsent.clear();
+    refusal = null;
+    nextSequence = firstSequence;
+    possiblyAppendedSequence = 0;
+    fixedSequence = 0;
+    lastAcknowledgedToken = previousToken;
+    lastOutcomeToken = Frontier.EMPTY;
+    lastAcknowledgedSequence =
+        firstSequence == 1 || previousToken.isEmpty() ? -1 : firstSequence - 1;
   }
 
-  /** Does the same. {@code firstToken} is the run's past if the app has fixed it, else null. */
-  public Run<T> enqueue(int count, int blockBytes, @Nullable Frontier firstToken, T messages) {
+  /** Appends a run that depends on the current context. Requires that there is no refusal. */
+  public Run<T> enqueue(int count, int blockBytes, T messages) {
+    return appendRun(
+        new Run<>(nextSequence, count, blockBytes, context.getFrontier(), null, contact, messages));
+  }
+
+  /**
+   * Appends a run whose past an outbox has stored, so that it needs no frontier query. It follows
+   * both tokens, and its retained messages replace only the values in {@code firstToken}.
+   */
+  public Run<T> enqueueFixed(
+      int count, int blockBytes, Frontier token, Frontier firstToken, T messages) {
+    return appendRun(
+        new Run<>(
+            nextSequence, count, blockBytes, token.join(firstToken), firstToken, null, messages));
+  }
+
+  private Run<T> appendRun(Run<T> run) {
     if (refusal != null) {
       throw new IllegalStateException("enqueue before resume, after refusal " + refusal.reason());
     }
-    Frontier token =
-        context.getFrontier().join(Objects.requireNonNullElse(firstToken, Frontier.EMPTY));
-    Run<T> run =
-        new Run<>(
-            nextSequence,
-            count,
-            blockBytes,
-            token,
-            firstToken,
-            firstToken == null ? contact : null,
-            messages);
-    nextSequence += count;
+    nextSequence += run.count();
     unsent.addLast(run);
     return run;
   }
@@ -255,16 +252,18 @@ public final class ProducerState<T> {
       return null;
     }
     boolean startsSession = !sessionAcknowledged && inFlight.isEmpty();
-    UnknownPast unknownPast = startsSession ? createUnknownPast(run) : UnknownPast.DEFAULT;
+    UnknownPast unknownPast =
+        startsSession
+            ? new UnknownPast(
+                describePreviousServers(unsent.stream()), UnknownPast.UNDECLARED_SEQUENCE)
+            : UnknownPast.DEFAULT;
     Transmission<T> transmission =
         new Transmission<>(
             session,
             unsent.removeFirst(),
             run.token.join(lastAcknowledgedToken),
-            Objects.requireNonNullElse(
-                run.firstToken,
-                run.firstSequence() < firstNewSequence ? Frontier.EMPTY : run.token),
-            getHistory(run),
+            Objects.requireNonNullElse(run.firstToken, run.token),
+            !isRefusable(run),
             !sessionAcknowledged && run.firstSequence() == lastAcknowledgedSequence + 1,
             unknownPast,
             startsSession ? lastOutcomeToken : Frontier.EMPTY);
@@ -326,16 +325,6 @@ public final class ProducerState<T> {
     return grantedWindowBytes / 2;
   }
 
-  /**
-   * Returns whether the next run, of this size, must take no further message. The resends of an
-   * earlier process share no run with new messages, which alone can be refused.
-   */
-  public boolean isRunComplete(int count, int blockBytes) {
-    return blockBytes >= getMaxRunBytes()
-        || (named
-            && (count >= NamedIds.MAX_RUN_MESSAGES || nextSequence + count == firstNewSequence));
-  }
-
   /** Applies a refusal, and returns what the caller must do for the runs that remain. */
   public Retry onRefused(ServerFrame.Refused refused) {
     if (refused.session() != session) {
@@ -350,9 +339,11 @@ public final class ProducerState<T> {
     if (reason == RefusalReason.OVERLOADED) {
       return Retry.AT_SAME_SERVER;
     }
-    // The earlier messages of the run may be resends, or deletions that the quota lets pass.
-    if ((NUMBERING_REASONS.contains(reason) || reason == RefusalReason.RETAINED_QUOTA)
-        && unsent.getFirst().count() > 1) {
+    // The earlier messages of the run may pass, such as deletions at the quota.
+    Run<T> first = unsent.getFirst();
+    if (first.count() > 1
+        && (reason == RefusalReason.RETAINED_QUOTA
+            || (first.firstToken != null && MESSAGE_REASONS.contains(reason)))) {
       splitFirstUnsent();
       return Retry.AFTER_SPLIT;
     }
@@ -363,14 +354,9 @@ public final class ProducerState<T> {
       }
       return Retry.AT_NEXT_SERVER;
     }
-    if (reason == RefusalReason.SEQUENCE_CONFLICT) {
-      conflictingSequence = refused.firstSequence();
-    }
     // A server that is catching up accepts soon, so the caller's timeout bounds that wait.
     if (reason != RefusalReason.CATCHING_UP) {
-      refuseUnsent(
-          Refusal.createFromServer(reason),
-          NUMBERING_REASONS.contains(reason) ? SendHistory.UNKNOWN : SendHistory.NEVER_SENT);
+      refuseUnsent(Refusal.createFromServer(reason));
     }
     return unsent.isEmpty() ? Retry.NONE : Retry.AFTER_DELAY;
   }
@@ -382,37 +368,15 @@ public final class ProducerState<T> {
     }
   }
 
-  /**
-   * Counts a message that the app published during a refusal, and returns the number that it meant.
-   */
-  public long takeRefusedSequence() {
-    nextRefusedSequence = Math.max(nextRefusedSequence, nextSequence);
-    return nextRefusedSequence++;
-  }
-
-  /**
-   * Returns whether an earlier process may have stored the message with {@code sequence}, which
-   * this one gives up for {@code cause}. Its outcome is then unknown.
-   */
-  public boolean isPossiblyStored(long sequence, Refusal cause) {
-    return sequence < firstNewSequence
-        && !(sequence == conflictingSequence
-            && cause.reason().equals(RefusalReason.SEQUENCE_CONFLICT.getCode()));
-  }
-
   /** Refuses, in order, every run that is not in flight and cannot have been appended. */
   public void refuseUnsent(Refusal cause) {
-    refuseUnsent(cause, SendHistory.NEVER_SENT);
-  }
-
-  private void refuseUnsent(Refusal cause, SendHistory maxHistory) {
     Deque<Run<T>> refusedRuns = new ArrayDeque<>();
-    while (!unsent.isEmpty() && getHistory(unsent.getLast()).compareTo(maxHistory) <= 0) {
+    while (!unsent.isEmpty() && isRefusable(unsent.getLast())) {
       refusedRuns.addFirst(unsent.removeLast());
     }
     if (!refusedRuns.isEmpty()) {
       refusal = cause;
-      nextRefusedSequence = Math.max(nextRefusedSequence, nextSequence);
+
       nextSequence = refusedRuns.getFirst().firstSequence();
       fixedSequence = Math.min(fixedSequence, nextSequence - 1);
       queriedSequence = Math.min(queriedSequence, nextSequence - 1);
@@ -423,13 +387,17 @@ public final class ProducerState<T> {
   /** Clears the refusal. If the server refused, the caller must also start a session. */
   public void resume() {
     refusal = null;
-    nextRefusedSequence = 0;
+
     refusingServerCount = 0;
   }
 
   /** Returns the refusal that blocks publishing, or null. */
   public @Nullable Refusal getRefusal() {
     return refusal;
+  }
+
+  public boolean isCurrentSession(long sessionId) {
+    return sessionId == session;
   }
 
   public boolean isSessionOpen() {
@@ -447,24 +415,13 @@ public final class ProducerState<T> {
   /** Returns the next run to transmit if {@link #refuseUnsent} would refuse it, and else null. */
   public @Nullable Run<T> findRefusableHead() {
     Run<T> head = unsent.peekFirst();
-    return head != null && getHistory(head) == SendHistory.NEVER_SENT ? head : null;
+    return head != null && isRefusable(head) ? head : null;
   }
 
   private PreviousServers describePreviousServers(Stream<Run<T>> runs) {
     return ServerContact.describeServers(
         runs.flatMap(run -> Stream.ofNullable(run.unansweredContact))
             .filter(previous -> previous.getServerId() != contact.getServerId()));
-  }
-
-  private UnknownPast createUnknownPast(Run<T> firstRun) {
-    PreviousServers servers = describePreviousServers(unsent.stream());
-    if (!named || getHistory(firstRun) == SendHistory.NEVER_SENT) {
-      return new UnknownPast(servers, UnknownPast.UNDECLARED_SEQUENCE);
-    }
-    // The first outcome of this process follows the causes of all copies from earlier ones.
-    boolean hasPast = firstRun.firstToken != null || lastAcknowledgedSequence >= 0;
-    return new UnknownPast(
-        servers, hasPast ? 0 : Math.min(firstNewSequence - 1, UnknownPast.UNDECLARED_SEQUENCE));
   }
 
   private Deque<Run<T>> listUnfixedRuns() {
@@ -479,25 +436,15 @@ public final class ProducerState<T> {
     return runs;
   }
 
-  private SendHistory getHistory(Run<T> run) {
-    if (run.firstSequence() <= possiblyAppendedSequence) {
-      return SendHistory.SENT;
-    }
-    return run.firstSequence() < firstNewSequence ? SendHistory.UNKNOWN : SendHistory.NEVER_SENT;
+  private boolean isRefusable(Run<T> run) {
+    return run.firstToken == null && run.firstSequence() > possiblyAppendedSequence;
   }
 
   private boolean hasWindow(int blockBytes, int windowBytes) {
     int limit = sessionAcknowledged ? windowBytes : Math.min(windowBytes, INITIAL_WINDOW_BYTES);
     return sessionOpen
         && (inFlight.isEmpty()
-            || (inFlightBytes + blockBytes <= Math.min(limit, grantedWindowBytes)
-                && (!named || countInFlightMessages() <= MAX_NAMED_IN_FLIGHT_BEFORE_RUN)));
-  }
-
-  private long countInFlightMessages() {
-    return inFlight.getLast().run().getLastSequence()
-        - inFlight.getFirst().run().firstSequence()
-        + 1;
+            || inFlightBytes + blockBytes <= Math.min(limit, grantedWindowBytes));
   }
 
   /** Replaces the first unsent run by a run for each of its messages. */
@@ -580,8 +527,8 @@ public final class ProducerState<T> {
   /**
    * The fields of one {@code ClientFrame.Publish}.
    *
-   * @param firstToken the token from before the run's first transmission. It is empty if an earlier
-   *     process may have transmitted the run, and the app has not kept its token.
+   * @param firstToken the values that the run replaces, which are the same in every copy
+   * @param resend whether a server may already have appended the run
    * @param continuesProducer whether the run starts its session, and {@code token} covers the
    *     producer's previous message
    * @param unknownPast differs from {@link UnknownPast#DEFAULT} only if the run starts its session
@@ -593,7 +540,7 @@ public final class ProducerState<T> {
       Run<T> run,
       Frontier token,
       Frontier firstToken,
-      SendHistory history,
+      boolean resend,
       boolean continuesProducer,
       UnknownPast unknownPast,
       Frontier previousOutcomeToken) {}
@@ -604,10 +551,6 @@ public final class ProducerState<T> {
       return new Refusal(
           reason.getCode(),
           switch (reason) {
-            case SEQUENCE_CONFLICT ->
-                "the producer has stored different content under the sequence number of this message or an earlier one; continue after its last sequence number";
-            case SEQUENCE_EXPIRED ->
-                "the producer used the sequence number of this message or an earlier one too long ago to compare the content; continue after its last sequence number";
             case OVERLOADED ->
                 "the cluster is overloaded, and this message or an earlier one waited too long for admission";
             case RETAINED_QUOTA ->
@@ -634,7 +577,7 @@ public final class ProducerState<T> {
   public interface Listener<T> {
     void onStored(Run<T> run, ServerFrame.Stored stored);
 
-    /** This process stores nothing of {@code run}; see {@link #isPossiblyStored}. */
+    /** No server has appended {@code run}. */
     void onRefused(Run<T> run, Refusal refusal);
 
     /** Returns each of the {@code messages} of a run, which has no outcome, by itself. */

@@ -7,7 +7,6 @@ import io.meridel.client.protocol.ProducerState.Retry;
 import io.meridel.client.protocol.ProducerState.Run;
 import io.meridel.client.protocol.ProducerState.Transmission;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
@@ -21,8 +20,6 @@ import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class ProducerStateTest {
   private static final int WINDOW_BYTES = 1000;
@@ -34,7 +31,7 @@ class ProducerStateTest {
 
   @Test
   void aResendKeepsItsTokenAndAddsTheLastAcknowledgedOne() {
-    ProducerState<String> state = createState(1, 1);
+    ProducerState<String> state = createState(1);
     context.include(Frontier.of(1, 5));
     Transmission<String> first = transmitRun(state, "first");
     transmitRun(state, "second");
@@ -46,7 +43,7 @@ class ProducerStateTest {
 
   @Test
   void anAnswerFixesOnlyTheRunsThatPrecedeItsQuery() {
-    ProducerState<String> state = createState(1, 1);
+    ProducerState<String> state = createState(1);
     state.enqueue(1, 100, "refused");
     ClientFrame.GetFrontier query = state.pollFrontierQuery();
     state.refuseUnsent(ProducerState.Refusal.createFromServer(RefusalReason.OVERLOADED));
@@ -61,7 +58,7 @@ class ProducerStateTest {
 
   @Test
   void aRefusedRunFollowsBothServers() {
-    ProducerState<String> state = createState(1, 2);
+    ProducerState<String> state = createState(2);
     state.enqueue(1, 100, "release");
     answerQuery(state, state.pollFrontierQuery(), Frontier.of(1, 5));
     state.onRefused(createRefused(state.pollTransmission(WINDOW_BYTES), RefusalReason.CATCHING_UP));
@@ -73,7 +70,7 @@ class ProducerStateTest {
 
   @Test
   void anAcknowledgementReplacesOnlyTheEntriesThatTheRunCarried() {
-    ProducerState<String> state = createState(1, 1);
+    ProducerState<String> state = createState(1);
     context.include(Frontier.of(1, 5).advance(2, 5));
     Transmission<String> transmission = transmitRun(state, "first");
     context.include(Frontier.of(2, 6));
@@ -83,7 +80,7 @@ class ProducerStateTest {
 
   @Test
   void aRefusalEndsItsSuccessorsAndFreesTheirNumbers() {
-    ProducerState<String> state = createState(1, 3);
+    ProducerState<String> state = createState(3);
     Transmission<String> earlier = transmitRun(state, "earlier");
     Transmission<String> hold = transmitRun(state, "hold");
     state.enqueue(1, 100, "release");
@@ -100,7 +97,7 @@ class ProducerStateTest {
 
   @Test
   void aResendIsNeverRefused() {
-    ProducerState<String> state = createState(1, 1);
+    ProducerState<String> state = createState(1);
     transmitRun(state, "resent");
     state.startSession();
     state.enqueue(1, 100, "new");
@@ -115,8 +112,9 @@ class ProducerStateTest {
 
   @Test
   void aMessageThatAnEarlierProcessMayHaveSentIsNeverRefused() {
-    ProducerState<String> state = createState(2, 1);
-    Transmission<String> outbox = transmitRun(state, "outbox");
+    ProducerState<String> state = createState(1);
+    state.enqueueFixed(1, 100, Frontier.EMPTY, Frontier.EMPTY, "outbox");
+    Transmission<String> outbox = pollTransmission(state);
     transmitRun(state, "new");
     assertThat(state.onRefused(createRefused(outbox, RefusalReason.BUDGET_FULL)))
         .isEqualTo(Retry.AFTER_DELAY);
@@ -125,7 +123,7 @@ class ProducerStateTest {
 
   @Test
   void aServerLocalRefusalIsFinalOnlyAfterEveryServerWasTried() {
-    ProducerState<String> state = createState(1, 2);
+    ProducerState<String> state = createState(2);
     assertThat(state.onRefused(createRefused(transmitRun(state, "hold"), RefusalReason.DRAINING)))
         .isEqualTo(Retry.AT_NEXT_SERVER);
     state.startSession();
@@ -140,7 +138,7 @@ class ProducerStateTest {
     stored.clear();
     refused.clear();
     Random random = new Random(seed);
-    ProducerState<String> state = createState(1, random.nextInt(1, 4));
+    ProducerState<String> state = createState(random.nextInt(1, 4));
     Map<Long, String> appended = new TreeMap<>();
     Deque<ServerFrame> outcomes = new ArrayDeque<>();
     long refusingSession = 0;
@@ -181,11 +179,10 @@ class ProducerStateTest {
     assertThat(state.getNextSequence()).isEqualTo(appended.size() + 1);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"SEQUENCE_CONFLICT", "RETAINED_QUOTA"})
-  void aReusedNumberOrFullQuotaRefusesNoEarlierMessageOfItsRun(RefusalReason reason) {
-    ProducerState<String> state =
-        createState(reason == RefusalReason.RETAINED_QUOTA ? 1 : Long.MAX_VALUE, 1);
+  @Test
+  void aFullQuotaRefusesNoEarlierMessageOfItsRun() {
+    RefusalReason reason = RefusalReason.RETAINED_QUOTA;
+    ProducerState<String> state = createState(1);
     state.enqueue(3, 3, "abc");
     Transmission<String> whole = pollTransmission(state);
     assertThat(state.onRefused(createRefused(whole, reason)))
@@ -202,31 +199,9 @@ class ProducerStateTest {
     assertThat(state.getNextSequence()).isEqualTo(2);
   }
 
-  @Test
-  void aNamedProducerHasNoMoreMessagesInFlightThanServersKeepDigests() {
-    ProducerState<String> state = createState(1, 1);
-    int inFlightCount = 0;
-    for (int index = 0; index < 100; index++) {
-      state.enqueue(NamedIds.MAX_RUN_MESSAGES, 1, "run");
-      Transmission<String> transmission = pollTransmission(state);
-      inFlightCount += transmission == null ? 0 : transmission.run().count();
-    }
-    assertThat(inFlightCount).isEqualTo(NamedIds.MIN_RETAINED_DIGESTS);
-  }
-
-  @Test
-  void aRunEndsBeforeTheFirstNewMessage() {
-    ProducerState<String> state = createState(4, 1);
-    assertThat(state.isRunComplete(2, 2)).isFalse();
-    assertThat(state.isRunComplete(3, 3)).isTrue();
-  }
-
-  private ProducerState<String> createState(long firstNewSequence, int serverCount) {
+  private ProducerState<String> createState(int serverCount) {
     ProducerState<String> state =
         new ProducerState<>(
-            true,
-            1,
-            firstNewSequence,
             serverCount,
             context,
             new ProducerState.Listener<>() {

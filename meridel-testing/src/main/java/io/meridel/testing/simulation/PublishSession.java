@@ -10,7 +10,6 @@ import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
-import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,7 +64,7 @@ final class PublishSession implements Publisher.Listener {
     environment.schedule(DELAY_MICROS, () -> process.executeControl(request));
   }
 
-  void transmit(ProducerState.Transmission<List<SentMessage>> transmission, boolean named) {
+  void transmit(ProducerState.Transmission<List<SentMessage>> transmission) {
     if (sessionId == 0) {
       unknownPast = transmission.unknownPast();
     }
@@ -92,18 +91,9 @@ final class PublishSession implements Publisher.Listener {
                           hasRetained
                               ? RetainedBlocks.createEnvelope(block, retainedContext)
                               : block;
-                      if (named) {
-                        getPublisher()
-                            .publishNamed(
-                                MessageDigests.computeRuns(producer, run.firstSequence(), block),
-                                transmission.history(),
-                                transmission.token(),
-                                accepted);
-                      } else {
-                        getPublisher()
-                            .publish(
-                                run.firstSequence(), run.count(), transmission.token(), accepted);
-                      }
+                      getPublisher()
+                          .publish(
+                              run.firstSequence(), run.count(), transmission.token(), accepted);
                     }));
   }
 

@@ -82,18 +82,15 @@ final class RandomWorkload {
     if (random.nextBoolean()) {
       repeat(SECOND, () -> client.moveTo(drawServer()));
     }
-    // Without a token a resend promises only its producer's order, so this app reads nothing.
+    // A restart loses the context of messages that have no first token yet, so this app reads
+    // nothing.
     if (random.nextInt(4) == 0) {
-      client.useDigests();
+
       repeat(
           SECOND,
           () -> {
-            environment.counters().increment("named producer restarts");
-            if (client.getHistory().getClient() % 2 == 0) {
-              client.restartWithoutToken(random.nextInt(6));
-            } else {
-              client.restartWithFirstTokens(random.nextInt(6));
-            }
+            environment.counters().increment("producer restarts");
+            client.restartWithFirstTokens(random.nextInt(6));
             client.moveTo(drawServer());
           });
       return;

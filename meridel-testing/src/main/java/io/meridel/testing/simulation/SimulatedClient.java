@@ -9,11 +9,9 @@ import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
 import io.meridel.core.node.FrontierAnswers;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.RetainedBlocks;
@@ -53,7 +51,7 @@ public final class SimulatedClient {
   private Predicate<Publisher.Stored> acknowledgementFilter = stored -> true;
   private @Nullable SimulatedServer contactServer;
   private long contactIncarnation;
-  private boolean named;
+
   private long overloadTimeoutMicros = Long.MAX_VALUE;
   private long answeredSequence;
   private long progressMicros;
@@ -68,22 +66,7 @@ public final class SimulatedClient {
     this.producer = ProducerId.generate(environment.random());
     this.history =
         new SenderHistory(index, simulation.getSettings().maxClientCount, Environment.FAIL);
-    this.state = new ProducerState<>(false, 1, 1, servers.size(), context, new OutcomeListener());
-  }
-
-  /**
-   * Makes this a named producer, whose messages have digests. It must precede the first message.
-   */
-  public void useDigests() {
-    useDigests(1);
-  }
-
-  /** Does the same, and takes the numbers below {@code firstNewSequence} for possible resends. */
-  void useDigests(long firstNewSequence) {
-    named = true;
-    state =
-        new ProducerState<>(
-            true, 1, firstNewSequence, servers.size(), context, new OutcomeListener());
+    this.state = new ProducerState<>(servers.size(), context, new OutcomeListener());
   }
 
   /** Gives up messages that have waited this long for admission. By default they keep waiting. */
@@ -109,7 +92,8 @@ public final class SimulatedClient {
     }
     trace(
         () -> "publishes " + count + " from " + run.getFirst() + " after " + context.getFrontier());
-    enqueue(run, null);
+    updateContact();
+    state.enqueue(run.size(), sumPayloadBytes(run), run);
     transmitRuns();
     return run;
   }
@@ -152,8 +136,9 @@ public final class SimulatedClient {
   }
 
   /**
-   * Restarts the app as a named producer that has lost its token. It resends its outbox, in other
-   * runs than before, from {@code repeatedCount} messages before the first unacknowledged one.
+   * Restarts the app under its producer id with no token, which the protocol permits and an outbox
+   * never does. It resends its messages, in other runs than before, from {@code repeatedCount}
+   * messages before the first unacknowledged one.
    */
   public void restartWithoutToken(int repeatedCount) {
     restartWithToken(repeatedCount, Frontier.EMPTY);
@@ -163,18 +148,21 @@ public final class SimulatedClient {
   void restartWithToken(int repeatedCount, Frontier token) {
     for (SentMessage message :
         outbox.subList((int) Math.max(0, answeredSequence - repeatedCount), outbox.size())) {
-      message.firstToken = null;
+      message.firstToken = Frontier.EMPTY;
       message.requiredPast = Frontier.EMPTY;
     }
-    restart(repeatedCount, token);
+    restart(repeatedCount, token, false);
   }
 
-  /** Restarts in the same way, with an outbox that keeps each message's first token. */
+  /**
+   * Restarts in the same way, with an outbox that keeps each message's first token and the last
+   * outcome.
+   */
   void restartWithFirstTokens(int repeatedCount) {
-    restart(repeatedCount, Frontier.EMPTY);
+    restart(repeatedCount, Frontier.EMPTY, true);
   }
 
-  private void restart(int repeatedCount, Frontier token) {
+  private void restart(int repeatedCount, Frontier token, boolean keepsLastOutcome) {
     closeSession();
     answeredSequence = Math.max(0, answeredSequence - repeatedCount);
     // No outbox records the server that did not answer.
@@ -185,14 +173,12 @@ public final class SimulatedClient {
     contactServer = null;
     context = new CausalContext();
     context.include(token);
-    state =
-        new ProducerState<>(
-            named,
-            answeredSequence + 1,
-            outbox.size() + 1L,
-            servers.size(),
-            context,
-            new OutcomeListener());
+    state = new ProducerState<>(servers.size(), context, new OutcomeListener());
+    state.restart(
+        answeredSequence + 1,
+        keepsLastOutcome && answeredSequence > 0
+            ? outbox.get((int) answeredSequence - 1).getToken()
+            : Frontier.EMPTY);
     for (int start = (int) answeredSequence; start < outbox.size(); ) {
       int end = (int) Math.min(outbox.size(), start + environment.drawBetween(1, 5));
       Frontier firstToken = outbox.get(start).firstToken;
@@ -200,7 +186,12 @@ public final class SimulatedClient {
           outbox.subList(start, end).stream()
               .takeWhile(message -> Objects.equals(message.firstToken, firstToken))
               .toList();
-      enqueue(run, firstToken);
+      updateContact();
+      if (firstToken == null) {
+        state.enqueue(run.size(), sumPayloadBytes(run), run);
+      } else {
+        state.enqueueFixed(run.size(), sumPayloadBytes(run), token, firstToken, run);
+      }
       start += run.size();
     }
     transmitRuns();
@@ -302,7 +293,7 @@ public final class SimulatedClient {
             environment.getNowMicros(),
             payload,
             List.copyOf(newCauseTokens),
-            named ? NamedIds.getNumberingKey(producer) : producer,
+            producer,
             outbox.size() + 1L);
     if (server.isRunning()) {
       message.sendProcess = server.getProcess();
@@ -329,11 +320,6 @@ public final class SimulatedClient {
             Collectors.toMap(
                 SimulatedServer::getName,
                 other -> other.getObservedDisk().selectSynced(delivered)));
-  }
-
-  private void enqueue(List<SentMessage> run, @Nullable Frontier firstToken) {
-    updateContact();
-    state.enqueue(run.size(), sumPayloadBytes(run), firstToken, run);
   }
 
   /** Each process of a server takes a new connection. */
@@ -388,14 +374,14 @@ public final class SimulatedClient {
     ProducerState.Transmission<List<SentMessage>> transmission;
     while ((transmission = state.pollTransmission(WINDOW_BYTES)) != null) {
       recordTransmission(transmission, process);
-      current.transmit(transmission, named);
+      current.transmit(transmission);
     }
   }
 
   private static void recordTransmission(
       ProducerState.Transmission<List<SentMessage>> transmission, ServerProcess process) {
     for (SentMessage message : transmission.run().messages()) {
-      if (transmission.history() == SendHistory.NEVER_SENT) {
+      if (!transmission.resend()) {
         message.firstToken = transmission.firstToken();
         message.requiredPast =
             process.equals(message.sendProcess) ? message.deliveredAtSend : Frontier.EMPTY;

@@ -96,7 +96,7 @@ final class DataDirectoryFixture {
     }
   }
 
-  /** Runs both servers in this process, with a client of the first under a fixed producer name. */
+  /** Runs both servers in this process, with a client of the first . */
   static void runCluster(Path workDirectory, Session session) throws IOException {
     try (PortReservations ports = new PortReservations()) {
       List<ServerConfig> servers =
@@ -128,7 +128,6 @@ final class DataDirectoryFixture {
           MeridelClient client =
               MeridelClient.connect(
                   new ClientOptions(servers.getFirst().client().toString())
-                      .setProducer("outbox", 1)
                       .setConnectTimeout(TIMEOUT)
                       .setPublishTimeout(TIMEOUT))) {
         waitUntil(

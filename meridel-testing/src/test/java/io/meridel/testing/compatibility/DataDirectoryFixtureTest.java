@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
-import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -44,16 +43,7 @@ class DataDirectoryFixtureTest {
     }
   }
 
-  /** The first publish repeats the producer's first message, which the log must recognize. */
   private static void checkHistory(MeridelClient client) {
-    assertThat(
-            client
-                .publish(
-                    "track/0",
-                    DataDirectoryFixture.formatPayload(0).getBytes(StandardCharsets.UTF_8))
-                .join())
-        .isInstanceOf(PublishOutcome.Stored.class);
-    client.awaitStable(client.getToken()).join();
     assertThat(client.getStatus().join().replace(" ", ""))
         .contains(
             "\"deliveredCount\":"

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Named, retained and held messages, a session and a group share the logs of an isolated site. */
+/** Retained and held messages, a session and a group share the logs of an isolated site. */
 @Tag("long")
 class MixedFullLogTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
@@ -32,8 +32,7 @@ class MixedFullLogTest {
   @Test
   void fullSiteNamesTheCauseAfterARestartAndRecoversUnaided() throws IOException {
     cluster = harness.start(ClusterSpec.create(2, 2).withSettings(Map.of("logBudget", "64MiB")));
-    MeridelClient named =
-        harness.connectClient(harness.createClientOptions("site1").setProducer("yard", 1, 1));
+    MeridelClient app = harness.connectClient(harness.createClientOptions("site1"));
     MeridelClient held = harness.connectClient(harness.createClientOptions("site1"));
     MeridelClient remote = harness.connectClient(harness.createClientOptions("site2"));
     AtomicInteger memberCount = new AtomicInteger();
@@ -45,17 +44,17 @@ class MixedFullLogTest {
           .startMosquitto(
               "mosquitto_sub", "site1-1", "mqttv5", 1, "crew/#", "-c", "-i", "board", "-E")
           .waitForSuccess();
-      named.joinGroup("crew", "yard", _ -> {});
-      assertThat(publish(named, OutgoingMessage.of("crew/1", "assigned".getBytes(UTF_8))))
+      app.joinGroup("crew", "yard", _ -> {});
+      assertThat(publish(app, OutgoingMessage.of("crew/1", "assigned".getBytes(UTF_8))))
           .isInstanceOf(PublishOutcome.Stored.class);
       Token hold = ((PublishOutcome.Stored) publish(remote, createMessage("hold", 1))).getToken();
       for (int index = 0; index < 100; index++) {
-        assertThat(publish(named, createMessage("track/" + index, 20_000).withRetain()))
+        assertThat(publish(app, createMessage("track/" + index, 20_000).withRetain()))
             .isInstanceOf(PublishOutcome.Stored.class);
         assertThat(publish(held, createMessage("release", 50_000).withAfter(hold)))
             .isInstanceOf(PublishOutcome.Stored.class);
       }
-      publishUntilRefused(named);
+      publishUntilRefused(app);
       cluster.killServers("site1");
       cluster.startServers("site1");
       cluster.waitForView("site1", TIMEOUT);

@@ -12,7 +12,6 @@ import io.meridel.checker.Violations;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
-import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.loadgen.dispatch.DispatchApp;
@@ -38,32 +37,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Resends after lost acknowledgements, and cursors that move between servers. */
 class ClientFailoverTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
-
-  @Test
-  void outboxResentAtAnyServerIsDeliveredOnce() throws IOException {
-    LocalCluster cluster = harness.start(2, 2);
-    DispatchLoad workload = harness.startWorkload();
-    cluster.changeNetwork(network -> network.cut("site1", "site2"));
-
-    // No client remembers an acknowledgement, so each sends the whole outbox and one new entry.
-    publishOutbox("site1-1", 1);
-    publishOutbox("site1-1", 2);
-    cluster.killServers("site1-1");
-    cluster.startServers("site1-1");
-    workload.waitForProgress("site1");
-    publishOutbox("site1-1", 3);
-    publishOutbox("site1-2", 4);
-    publishOutbox("site2-1", 5);
-    harness.finishAndCheck();
-
-    // This entry follows every copy of the others, so no duplicate can arrive after it.
-    publishOutbox("site2-2", 6);
-    for (String server : cluster.getTopology().getServers()) {
-      List<String> payloads = harness.collectPayloads(server, "outbox/#");
-      waitUntil(server + " has delivered the last entry", () -> payloads.contains("6"));
-      assertThat(payloads).as(server).containsExactly("1", "2", "3", "4", "5", "6");
-    }
-  }
 
   @Test
   void producersThatFailOverAcrossASplitShareSideStreams() throws IOException {
@@ -175,19 +148,6 @@ class ClientFailoverTest {
     }
     assertThat(violations.getExamples()).isEmpty();
     assertThat(history.getMessageCount()).isEqualTo(messageCount);
-  }
-
-  private void publishOutbox(String server, int entryCount) {
-    MeridelClient client =
-        harness.connectClient(harness.createClientOptions(server).setProducer("outbox", 1));
-    for (int entry = 1; entry <= entryCount; entry++) {
-      assertThat(
-              client.publish(
-                  "outbox/entry", String.valueOf(entry).getBytes(StandardCharsets.UTF_8)))
-          .succeedsWithin(TIMEOUT)
-          .isInstanceOf(PublishOutcome.Stored.class);
-    }
-    client.close();
   }
 
   private static List<Message> readMessages(

@@ -47,19 +47,9 @@ class CommandLineTest {
     int lineCount = 4 * LINES_PER_PHASE;
     RunningCommand subscriber =
         startCommand("subscribe", "--server", servers, "--jsonl", "--count", lineCount);
-    // A named producer retries refusals, so a transient one cannot end the run.
+
     RunningCommand publisher =
-        startCommand(
-            "publish",
-            "--server",
-            servers,
-            "--jsonl",
-            "--timeout",
-            "60s",
-            "--producer",
-            "p",
-            "--first-sequence",
-            1);
+        startCommand("publish", "--server", servers, "--jsonl", "--timeout", "60s");
     writePhase(publisher, 0);
     waitUntil("the first messages are printed", () -> subscriber.countLines() >= LINES_PER_PHASE);
     writePhase(publisher, 1);
@@ -154,74 +144,6 @@ class CommandLineTest {
     assertThat(getFields(events, "payload")).containsExactly("two", "one", "", "", "");
     assertThat(getFields(startCommand("retained", "list", first, "--jsonl").finish(0), "payload"))
         .containsExactly("other", "");
-  }
-
-  @Test
-  void secondRunUnderTheSameNumbersIsRefusedUnlessItIsAResend() throws Exception {
-    LocalCluster cluster = harness.start(1, 2);
-    String server = cluster.describeServer("site1-1").client();
-    assertThat(publishAsYard(server, 0, "hold 1")).containsExactly("stored");
-    assertThat(startCommand("last-sequence", "--server", server, "--producer=yard").finish(0))
-        .extracting(JsonNode::asLong)
-        .containsExactly(1L);
-    assertThat(publishAsYard(server, 1, "hold 2", "release 2"))
-        .containsExactly("refused", "refused");
-    assertThat(publishAsYard(server, 0, "hold 1", "release 1")).containsExactly("stored", "stored");
-    assertThat(
-            getFields(
-                startCommand("subscribe", "--server", server, "--jsonl", "--count", 2).finish(0),
-                "payload"))
-        .containsExactly("hold 1", "release 1");
-  }
-
-  @Test
-  void resendWithItsFirstTokenIsHeldAcrossASplit() throws Exception {
-    LocalCluster cluster = harness.start(2, 2);
-    String north = cluster.describeServer("site1-1").client();
-    String south = cluster.describeServer("site2-1").client();
-    cluster.changeNetwork(network -> network.cut("site1", "site2"));
-    startCommand("publish", "--server", north, "--retain", "track/7", "hold").finish(0);
-    String token = new Operator(cluster).run("site1-1", "token track/7").strip();
-
-    List<String> heldFields = new ArrayList<>();
-    for (String server : List.of(north, south)) {
-      RunningCommand publisher =
-          startCommand(
-              "publish",
-              "--server",
-              server,
-              "--producer=yard",
-              "--first-sequence=1",
-              "--first-token",
-              token,
-              "--retain",
-              "track/7",
-              "");
-      heldFields.addAll(getFields(publisher.finish(0), "held"));
-    }
-
-    assertThat(heldFields).containsExactly("false", "true");
-    assertThat(
-            getFields(
-                startCommand("retained", "list", "--server", north, "--jsonl").finish(0), "type"))
-        .containsExactly("state");
-  }
-
-  private List<String> publishAsYard(String server, int expectedExitCode, String... payloads)
-      throws IOException, InterruptedException {
-    RunningCommand publisher =
-        startCommand(
-            "publish",
-            "--server",
-            server,
-            "--jsonl",
-            "--producer=yard",
-            "--first-sequence=1",
-            "--first-new-sequence=1");
-    for (String payload : payloads) {
-      publisher.input().write("{\"subject\":\"yard\",\"payload\":\"" + payload + "\"}\n");
-    }
-    return getFields(publisher.finish(expectedExitCode), "status");
   }
 
   private static void writePhase(RunningCommand publisher, int phase) throws IOException {

@@ -24,10 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrossSiteFailoverTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void releaseFollowsTheDeliveriesOfAServerThatNeverAnswered(boolean usesOutbox)
-      throws IOException {
+  @Test
+  void releaseFollowsTheDeliveriesOfAServerThatNeverAnswered() throws IOException {
     LocalCluster cluster = startSplitCluster();
     MeridelClient client =
         harness.connectClient(
@@ -39,7 +37,7 @@ class CrossSiteFailoverTest {
     publishHold();
     cluster.pauseServers("site1-1");
     OutgoingMessage message = OutgoingMessage.of("track/17", "release".getBytes(UTF_8));
-    CompletableFuture<PublishOutcome> release = publishMessage(client, message, usesOutbox);
+    CompletableFuture<PublishOutcome> release = client.publish(message);
     cluster.killServers("site1-1");
     assertStored(release);
     cluster.startServers("site1-1");
@@ -51,14 +49,9 @@ class CrossSiteFailoverTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {
-        "site1; site2; site2-1; false",
-        "site1; site2; site2-1; true",
-        "site1-1,site2-1; site1-2,site2-2; site1-2; false"
-      })
+      value = {"site1; site2; site2-1", "site1-1,site2-1; site1-2,site2-2; site1-2"})
   void deletionRemovesAHoldThatTheFailedServerHadReported(
-      String firstSide, String secondSide, String nextServer, boolean usesOutbox)
-      throws IOException {
+      String firstSide, String secondSide, String nextServer) throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     cluster.changeNetwork(network -> network.cut(firstSide, secondSide));
     cluster.waitForView(firstSide, ProcessCluster.TIMEOUT);
@@ -72,11 +65,11 @@ class CrossSiteFailoverTest {
                 .createClientOptions("site1-1," + nextServer)
                 .setFailoverTimeout(ProcessCluster.TIMEOUT));
     // This answer follows the frontier for which the client asks when it connects.
-    client.captureToken().join();
+    client.getStatus().join();
     cluster.pauseServers("site1-1");
 
     CompletableFuture<PublishOutcome> release =
-        publishMessage(client, OutgoingMessage.createDeletion("track/17"), usesOutbox);
+        client.publish(OutgoingMessage.createDeletion("track/17"));
     cluster.killServers("site1-1");
 
     assertStored(release);
@@ -115,17 +108,6 @@ class CrossSiteFailoverTest {
     }
   }
 
-  @Test
-  void resendWithoutATokenFollowsTheCausesOfItsFirstCopy() throws IOException {
-    LocalCluster cluster = startSplitCluster();
-    publishHold();
-
-    assertStored(publishToTrack(connectProducer("site1-1", 1), "release"));
-    assertStored(publishToTrack(connectProducer("site2-1", 2), "release"));
-
-    healAndAssertOrder(cluster, "release");
-  }
-
   private LocalCluster startSplitCluster() throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
@@ -137,11 +119,6 @@ class CrossSiteFailoverTest {
         publishToTrack(harness.connectClient(harness.createClientOptions("site1-1")), "hold"));
   }
 
-  private MeridelClient connectProducer(String server, long firstNewSequence) {
-    return harness.connectClient(
-        harness.createClientOptions(server).setProducer("yard", 1, firstNewSequence));
-  }
-
   private static CompletableFuture<PublishOutcome> publishToTrack(
       MeridelClient client, String payload) {
     return client.publish("track/17", payload.getBytes(UTF_8));
@@ -149,15 +126,6 @@ class CrossSiteFailoverTest {
 
   private static void assertStored(CompletableFuture<PublishOutcome> outcome) {
     assertThat(outcome.join()).isInstanceOf(PublishOutcome.Stored.class);
-  }
-
-  private static CompletableFuture<PublishOutcome> publishMessage(
-      MeridelClient client, OutgoingMessage message, boolean usesOutbox) {
-    return usesOutbox
-        ? client
-            .captureToken(message)
-            .thenCompose(token -> client.publish(message.withFirstToken(token)))
-        : client.publish(message);
   }
 
   private void healAndAssertOrder(LocalCluster cluster, String releasePayload) throws IOException {

@@ -7,7 +7,6 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
-import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,22 +42,11 @@ class RetainedLimitsTest {
   }
 
   @Test
-  void fullStateAcceptsAResend() throws Exception {
-    harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
-    List<OutgoingMessage> outbox =
-        List.of(createValue("plan", 200_000), OutgoingMessage.createDeletion("plan"));
-    publishOutbox(outbox);
-    fillState();
-
-    publishOutbox(outbox);
-  }
-
-  @Test
-  void fullStateAcceptsAPossibleResendThatReplacesALargerValue() throws Exception {
+  void fullStateAcceptsAValueThatReplacesALargerValue() throws Exception {
     harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
     fillState();
 
-    publishOutbox(List.of(createValue("big/0", 2000), OutgoingMessage.createDeletion("big/1")));
+    publishAll(List.of(createValue("big/0", 2000), OutgoingMessage.createDeletion("big/1")));
 
     assertThat(connectClient().getRetainedState("big/0", "big/1").messages()).hasSize(1);
   }
@@ -73,10 +61,9 @@ class RetainedLimitsTest {
     }
   }
 
-  private void publishOutbox(List<OutgoingMessage> outbox) {
-    MeridelClient client =
-        harness.connectClient(harness.createClientOptions("site1-1").setProducer("desk", 1));
-    assertThat(outbox).allMatch(message -> tryPublish(client, message));
+  private void publishAll(List<OutgoingMessage> messages) {
+    MeridelClient client = connectClient();
+    assertThat(messages).allMatch(message -> tryPublish(client, message));
   }
 
   private static boolean tryPublish(MeridelClient client, OutgoingMessage message) {
@@ -89,16 +76,9 @@ class RetainedLimitsTest {
     harness.start(
         ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "1GiB", "maxPayload", "8MiB")));
     MeridelClient reader = connectClient();
-    Token start = reader.captureToken().join();
-    for (int index = 0; index < 6; index++) {
-      OutgoingMessage concurrent = createValue("large", 7 << 20).withFirstToken(start);
-      assertThat(connectClient().publish(concurrent).join())
-          .isInstanceOf(PublishOutcome.Stored.class);
-    }
+
     assertThat(reader.publish(createValue("small", 600_000)).join())
         .isInstanceOf(PublishOutcome.Stored.class);
-
-    assertThat(reader.getRetainedState("large").messages()).hasSize(6);
 
     Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {

@@ -70,16 +70,6 @@ class RetainedStateTest {
     assertThat(resendValue(cluster, 1, "tracks/7", "version 1"))
         .isInstanceOf(ServerFrame.Stored.class);
     assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent", "version 1");
-    for (int sequence = 1; sequence <= 2; sequence++) {
-      publishStored(
-          harness.connectClient(harness.createClientOptions("site1").setProducer("app", sequence)),
-          createValue("tracks/7", "named " + sequence));
-      assertThat(readValues(north, "tracks/#")).containsExactly("named " + sequence);
-    }
-    publishStored(
-        harness.connectClient(harness.createClientOptions("site1").setProducer("app", 3, 3)),
-        createValue("tracks/7", "declared new"));
-    assertThat(readValues(north, "tracks/#")).containsExactly("declared new");
 
     // Each subject is written once, so the state and the live messages must add up to all of them.
     List<List<String>> subscribers = new ArrayList<>();
@@ -123,13 +113,7 @@ class RetainedStateTest {
     client.resumePublishing();
     publishStored(client, createValue("big/0", padding));
 
-    // A possible resend adds to the values of other producers, and replaces its own.
-    MeridelClient named =
-        harness.connectClient(harness.createClientOptions("site1").setProducer("app", 1, 1));
-    publishStored(named, createValue("big/2", padding));
-    named = harness.connectClient(harness.createClientOptions("site1").setProducer("app", 2));
-    assertThat(readValues(named, "big/2")).hasSize(1);
-    publishStored(named, createValue("big/2", padding));
+    // A resend with an empty token adds to the values of other producers.
     assertThat(resendValue(cluster, 1, "big/3", padding))
         .isEqualTo(new ServerFrame.Refused(1, 1, RefusalReason.RETAINED_QUOTA));
 

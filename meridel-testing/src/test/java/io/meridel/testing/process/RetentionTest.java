@@ -11,7 +11,6 @@ import io.meridel.command.Polling;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
-import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -139,11 +138,10 @@ class RetentionTest {
   }
 
   @Test
-  void trimmedServerKeepsCursorsAndIdsThroughRestarts() throws IOException {
+  void trimmedServerKeepsCursorsThroughRestarts() throws IOException {
     LocalCluster cluster = startCluster(1, 2);
-    MeridelClient app =
-        harness.connectClient(harness.createClientOptions("site1-1").setProducer("app", 1));
-    MessageId firstId = ((PublishOutcome.Stored) app.publish("first", new byte[1]).join()).getId();
+    MeridelClient app = harness.connectClient(harness.createClientOptions("site1-1"));
+    assertThat(app.publish("first", new byte[1]).join()).isInstanceOf(PublishOutcome.Stored.class);
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 2048);
     load.publishBytes(2 * BUDGET_BYTES);
     PublishOutcome.Stored last = (PublishOutcome.Stored) app.publish("last", new byte[1]).join();
@@ -155,15 +153,10 @@ class RetentionTest {
     assertThat(cluster.fetchStatus("site1-1").at("/log/historyStartsAfter")).isNotEmpty();
 
     List<String> subjects = new CopyOnWriteArrayList<>();
-    MeridelClient restarted =
-        harness.connectClient(harness.createClientOptions("site1-2").setProducer("app", 1));
+    MeridelClient restarted = harness.connectClient(harness.createClientOptions("site1-2"));
     restarted.subscribe(
         new SubscriptionOptions().startAfter(last.getToken()),
         message -> subjects.add(message.getSubject()));
-    assertThat(((PublishOutcome.Stored) restarted.publish("first", new byte[1]).join()).getId())
-        .isEqualTo(firstId);
-    assertThat(restarted.publish("last", new byte[1]).join())
-        .isInstanceOf(PublishOutcome.Stored.class);
     assertThat(restarted.publish("new", new byte[1]).join())
         .isInstanceOf(PublishOutcome.Stored.class);
     waitUntil("the new message arrives", () -> subjects.contains("new"));

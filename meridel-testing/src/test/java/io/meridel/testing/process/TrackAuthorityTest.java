@@ -89,13 +89,11 @@ class TrackAuthorityTest {
     waitUntil("the release is committed", () -> readState().getAppliedCount() == 1);
     assertThat(readState().getHolds("T7")).containsOnlyKeys("grain-40");
 
-    // A restarted named producer releases its own hold, and another producer's with a new number.
+    // A restarted app releases its own hold, and another app's.
     ClientOptions options = harness.createClientOptions("site1");
-    publishEvent(harness.connectClient(options.setProducer("dispatch", 1)), "T9", "hold", "ore-3");
-    publishEvent(
-        harness.connectClient(options.setProducer("dispatch", 2)), "T9", "release", "ore-3");
-    publishEvent(
-        harness.connectClient(options.setProducer("dispatch", 3, 3)), "T7", "release", "grain-40");
+    publishEvent(harness.connectClient(options), "T9", "hold", "ore-3");
+    publishEvent(harness.connectClient(options), "T9", "release", "ore-3");
+    publishEvent(harness.connectClient(options), "T7", "release", "grain-40");
     assertThat(north.getRetainedState("tracks/#").messages())
         .extracting(Message::getSubject)
         .containsExactly("tracks/T8/holds/grain-40");

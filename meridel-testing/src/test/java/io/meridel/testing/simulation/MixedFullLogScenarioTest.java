@@ -10,9 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Named, retained and held messages, sessions and groups fill the logs of both sides of a split.
- */
+/** Retained and held messages, sessions and groups fill the logs of both sides of a split. */
 class MixedFullLogScenarioTest {
   private static final int SUBJECT_COUNT = 20;
 
@@ -44,9 +42,9 @@ class MixedFullLogScenarioTest {
       simulation.addMember("crew", sender);
       assertThat(connect(scenario, sender).write("exchanges")).isPositive();
       for (int payloadBytes : List.of(200, 4000)) {
-        SimulatedClient named = simulation.addClient(sender);
-        named.useDigests();
-        simulation.schedule(15 * SECOND, named.startTraffic(20, 4, payloadBytes));
+        SimulatedClient client = simulation.addClient(sender);
+
+        simulation.schedule(15 * SECOND, client.startTraffic(20, 4, payloadBytes));
       }
     }
     scenario.runFor(17 * SECOND);

@@ -32,7 +32,7 @@ class RandomRunTest {
                 "messages refused",
                 "faults in mid-flush",
                 "subscriber moves in mid-batch",
-                "named producer restarts",
+                "producer restarts",
                 "stalls resumed",
                 "stalls lost",
                 "recoveries"))

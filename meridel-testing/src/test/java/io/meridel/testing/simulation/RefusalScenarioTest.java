@@ -86,10 +86,10 @@ class RefusalScenarioTest {
     Log log = ((ProtocolNode) server.getNode()).getParts().context.getLog();
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
     scenario.runFor(2 * SECOND);
-    SimulatedClient named = scenario.simulation.addClient(server);
-    named.useDigests();
-    Runnable stopTraffic = named.startTraffic(50, 50, 0);
-    // With the marks of further producers, the table grows by 24 bytes for each message.
+    SimulatedClient client = scenario.simulation.addClient(server);
+
+    Runnable stopTraffic = client.startTraffic(50, 50, 0);
+
     Runnable stopProducers =
         scenario.simulation.repeat(
             () -> SECOND / 50,

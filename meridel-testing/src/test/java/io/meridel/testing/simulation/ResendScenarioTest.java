@@ -4,7 +4,6 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.node.ProtocolNode;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
@@ -48,7 +47,7 @@ class ResendScenarioTest {
   void outboxWithFirstTokensWaitsForTheCausesAcrossASplit() {
     Runnable heal = splitSites();
     publishHold(addClient("site1-1"));
-    SimulatedClient client = addNamedClient("site1-1");
+    SimulatedClient client = addClient("site1-1");
     SentMessage release = publishRelease(client);
     client.moveTo(south.getFirst());
     client.restartWithFirstTokens(1);
@@ -58,74 +57,9 @@ class ResendScenarioTest {
     assertThat(finish()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void outboxWithoutTokensWaitsForTheCausesAcrossASplit(boolean hasHistory) {
-    SimulatedClient client = addNamedClient("site1-1");
-    if (hasHistory) {
-      scenario.waitForDelivery(scenario.publishAndWait(client), south, SECOND);
-    }
-    Runnable heal = splitSites();
-    publishHold(addClient("site1-1"));
-    SentMessage release = publishRelease(client);
-    restartServers(south);
-    client.moveTo(south.getFirst());
-    client.restartWithoutToken(1);
-
-    waitForOutcomes(client);
-    assertUndelivered(release, south);
-    heal.run();
-    assertThat(finish()).isEmpty();
-  }
-
   @Test
-  void outboxWithoutTokensIsNotHeldInItsOwnIsolatedSite() {
-    SimulatedClient client = addNamedClient("site2-1");
-    scenario.publishAndWait(client);
-    splitSites();
-    restartServers(south);
-    SentMessage message = client.publish();
-    client.restartWithoutToken(0);
-
-    scenario.waitForDelivery(message, south, SECOND);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "ordering-1", message = "the first message is held")
-  void firstMessageOfAnOutboxWithoutTokensIsNotHeldInItsOwnIsolatedSite() {
-    splitSites();
-    SimulatedClient client = addNamedClient("site2-1");
-    SentMessage message = client.publish();
-    client.restartWithoutToken(0);
-    waitForOutcomes(client);
-
-    assertThat(message.isHeld()).as("the first message is held").isFalse();
-  }
-
-  /** No message of the name is unreachable. */
-  @Test
-  @ExpectedFailure(bug = "crew-1", message = "the new message is held")
-  void undeclaredNewMessageIsNotHeldWhileTwoServersOfItsPreviousSiteAreDown() {
-    Scenario sites = new Scenario(2, 4);
-    SimulatedClient client = sites.simulation.addClient(sites.getServer("site2-1"));
-    client.useDigests(Long.MAX_VALUE);
-    sites.publishAndWait(client);
-    sites.runFor(3 * SECOND);
-    sites.simulation.getSite(2).subList(2, 4).forEach(SimulatedServer::kill);
-    sites.runFor(3 * SECOND);
-    client.moveTo(sites.getServer("site1-1"));
-    SentMessage message = client.publish();
-    client.restartWithoutToken(0);
-    sites.runFor(5 * SECOND);
-
-    assertThat(message.isStored()).isTrue();
-    assertThat(message.isHeld()).as("the new message is held").isFalse();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "record-5", message = "the state after a heal that delivers nothing")
   void duplicateDoesNotChangeTheState() {
-    SimulatedClient client = addNamedClient("site2-1");
+    SimulatedClient client = addClient("site2-1");
     scenario.publishAndWait(client);
     SimulatedClient holder = addClient("site2-1");
     scenario.waitForDelivery(sendRetained(holder, false), north, SECOND);
@@ -133,7 +67,7 @@ class ResendScenarioTest {
     client.moveTo(north.getFirst());
     publishRelease(client);
     client.moveTo(south.getFirst());
-    client.restartWithoutToken(1);
+    client.restartWithFirstTokens(1);
     waitForOutcomes(client);
     Map<String, List<SentMessage>> stateInSplit = oracle.readState(south.getFirst());
 
@@ -162,22 +96,6 @@ class ResendScenarioTest {
     assertDeliveryOrder(hold, release, south);
     assertThat(south.getFirst().getNode().compareTokens(laterHold.getToken(), release.getToken()))
         .isEqualTo(CausalOrder.CONCURRENT);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "ordering-1", message = "the release before its hold")
-  void outboxWithoutTokensWaitsAfterItsReturnFromTheOtherSide() {
-    SimulatedClient client = addNamedClient("site2-1");
-    scenario.waitForDelivery(scenario.publishAndWait(client), north, SECOND);
-    splitSites();
-    publishHold(addClient("site1-1"));
-    client.moveTo(north.getFirst());
-    SentMessage release = publishRelease(client);
-    client.moveTo(south.getFirst());
-    client.restartWithoutToken(1);
-
-    waitForOutcomes(client);
-    assertUndelivered(release, south);
   }
 
   @Test
@@ -794,70 +712,6 @@ class ResendScenarioTest {
   }
 
   @Test
-  void outboxWithoutTokensWaitsForItsHeldCopies() {
-    Runnable heal = splitSites();
-    SentMessage hold = publishHold(addClient("site1-1"));
-    SimulatedClient client = addNamedClient("site2-1");
-    scenario.publishAndWait(client);
-    client.observe(hold, hold.getToken());
-    SentMessage release = scenario.publishAndWait(client);
-    scenario.publishAndWait(client);
-    client.moveTo(south.getLast());
-    client.restartWithoutToken(3);
-    waitForOutcomes(client);
-    assertUndelivered(release, south);
-    heal.run();
-    finish();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void possibleResendThatIsNewRemovesAnotherProducersHold(boolean serverAbsent) {
-    if (serverAbsent) {
-      south.getLast().kill();
-      scenario.runFor(2 * SECOND);
-    }
-    publishHold(addClient("site1-1"));
-    publishRelease(addUndeclaredClient("site1-1"));
-    scenario.runFor(SECOND);
-    assertThat(oracle.readState(south.getFirst())).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "K11", message = "the state after the release")
-  void possibleResendThatIsNewRemovesAnotherProducersHoldInASplit() {
-    splitSites();
-    publishHold(addClient("site1-1"));
-    publishRelease(addUndeclaredClient("site1-1"));
-    scenario.runFor(SECOND);
-    assertThat(oracle.readState(north.getFirst())).as("the state after the release").isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false,false", "true,false", "true,true"})
-  void possibleResendInASplitRemovesAHoldFromBeforeTheSplit(
-      boolean restarts, boolean writesCheckpoint) {
-    publishHold(addClient("site1-1"));
-    scenario.runFor(3 * SECOND);
-    splitSites();
-    if (writesCheckpoint) {
-      ((ProtocolNode) north.getFirst().getNode())
-          .getParts()
-          .retention
-          .baselines
-          .requestCheckpoint(true);
-      scenario.runFor(SECOND);
-    }
-    if (restarts) {
-      restartServers(north);
-    }
-    publishRelease(addUndeclaredClient("site1-1"));
-    scenario.runFor(SECOND);
-
-    assertThat(oracle.readState(north.getFirst())).isEmpty();
-  }
-
-  @Test
   void releaseFollowsAHeldHoldJustAfterACut() {
     Runnable heal = scenario.isolate(north);
     SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
@@ -909,14 +763,14 @@ class ResendScenarioTest {
   /** The view is whole until the cut is noticed. */
   @Test
   void possibleResendKeepsALaterHoldJustAfterACut() {
-    SimulatedClient client = addNamedClient("site2-1");
+    SimulatedClient client = addClient("site2-1");
     Runnable heal = scenario.isolate(north);
     publishRelease(client);
     SimulatedClient holder = addClient("site1-1");
     SentMessage laterHold = sendRetained(holder, false);
     waitForOutcomes(holder);
     client.moveTo(north.getFirst());
-    client.restartWithoutToken(1);
+    client.restartWithFirstTokens(1);
     waitForOutcomes(client);
     heal.run();
     assertThat(finish()).isEqualTo(Map.of(TRACK, List.of(laterHold)));
@@ -1161,19 +1015,6 @@ class ResendScenarioTest {
 
   private SimulatedClient addClient(String server) {
     return scenario.simulation.addClient(scenario.getServer(server));
-  }
-
-  private SimulatedClient addNamedClient(String server) {
-    SimulatedClient client = addClient(server);
-    client.useDigests();
-    return client;
-  }
-
-  /** Returns a named producer any of whose messages may be a resend. */
-  private SimulatedClient addUndeclaredClient(String server) {
-    SimulatedClient client = addClient(server);
-    client.useDigests(Long.MAX_VALUE);
-    return client;
   }
 
   private SentMessage publishHold(SimulatedClient client) {

@@ -107,14 +107,14 @@ class RetainedScenarioTest {
   void outboxesThatCrossASplitInOppositeDirectionsKeepBothValues() {
     start(2, 2);
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
-    SimulatedClient northClient = addNamedClient("site1-1");
-    SimulatedClient southClient = addNamedClient("site2-1");
+    SimulatedClient northClient = addClient("site1-1");
+    SimulatedClient southClient = addClient("site2-1");
     SentMessage north = publishValue(northClient, "track/7");
     SentMessage south = publishValue(southClient, "track/7");
     northClient.moveTo(scenario.getServer("site2-1"));
     southClient.moveTo(scenario.getServer("site1-1"));
-    northClient.restartWithoutToken(1);
-    southClient.restartWithoutToken(1);
+    northClient.restartWithFirstTokens(1);
+    southClient.restartWithFirstTokens(1);
     waitForEmptyOutbox(northClient);
     waitForEmptyOutbox(southClient);
     heal.run();
@@ -127,7 +127,7 @@ class RetainedScenarioTest {
   void outboxKeepsASuccessorThatTheRestartedProducerHasRead(int lostAcknowledgementCount) {
     start(2, 2);
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
-    SimulatedClient client = addNamedClient("site1-1");
+    SimulatedClient client = addClient("site1-1");
     publishValue(client, "track/7");
     SentMessage successor = publishValue(addClient("site1-1"), "track/7");
     AtomicInteger acknowledgementCount = new AtomicInteger();
@@ -282,12 +282,6 @@ class RetainedScenarioTest {
 
   private SimulatedClient addClient(String server) {
     return scenario.simulation.addClient(scenario.getServer(server));
-  }
-
-  private SimulatedClient addNamedClient(String server) {
-    SimulatedClient client = addClient(server);
-    client.useDigests();
-    return client;
   }
 
   private void waitForEmptyOutbox(SimulatedClient client) {

@@ -25,19 +25,6 @@ class SizingScenarioTest {
   private final SimulatedClient client = simulation.addClient(sender);
 
   @Test
-  void namedMessagesOfAnAbsencePinCustodyAndDigests() {
-    SimulatedServer absent = scenario.getServer("site1-5");
-    List<SimulatedServer> running = simulation.getServersExcept(List.of(absent));
-    absent.kill();
-    client.useDigests();
-    int messageCount = 30_000;
-
-    publishRuns(messageCount / 100, 100, 32);
-
-    checkPinnedBytes(running, 2 * countStoredBytes() / running.size() + 20L * messageCount);
-  }
-
-  @Test
   void heldMessagesPinEveryServer() {
     client.includeToken(Frontier.of(12_345, 1));
 
