@@ -39,9 +39,9 @@ public interface Codec<T> {
    * <p>A record is its components in order. A sealed interface is the subtype's {@link Tag} and
    * then that record. {@code long}, {@code int} (non-negative), {@code boolean} and enum ordinals
    * are varints. {@code String}, {@code byte[]} and {@code List} have a length prefix. {@link
-   * Frontier} and {@link ProducerId} have their own encodings. A {@link SharedBuffer} or {@link
-   * Batch} must be the last field and becomes the attachment. No field is null. A constructor
-   * rejects invalid input with {@link IllegalArgumentException}.
+   * Frontier} and {@link ProducerId} have their own encodings. A {@link SharedBuffer}, {@link
+   * Batch} or {@link Batches} must be the last field and becomes the attachment. No field is null.
+   * A constructor rejects invalid input with {@link IllegalArgumentException}.
    */
   @SuppressWarnings("unchecked")
   static <T> Codec<T> derive(Class<T> type) {

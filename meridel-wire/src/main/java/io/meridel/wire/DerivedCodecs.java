@@ -15,28 +15,32 @@ import java.util.function.Function;
 final class DerivedCodecs {
   private static final Map<Type, Codec<Object>> BASIC_CODECS =
       Map.of(
-          long.class, create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
+          long.class,
+          create(Long.class, WireWriter::writeVarint, WireReader::readVarint),
           int.class,
-              create(
-                  Integer.class, (writer, value) -> writer.writeVarint(value), WireReader::readInt),
+          create(Integer.class, (writer, value) -> writer.writeVarint(value), WireReader::readInt),
           boolean.class,
-              create(
-                  Boolean.class,
-                  (writer, value) -> writer.writeVarint(value ? 1 : 0),
-                  reader -> reader.readVarint() != 0),
-          String.class, create(String.class, WireWriter::writeString, WireReader::readString),
-          byte[].class, create(byte[].class, WireWriter::writeBytes, WireReader::readBytes),
+          create(
+              Boolean.class,
+              (writer, value) -> writer.writeVarint(value ? 1 : 0),
+              reader -> reader.readVarint() != 0),
+          String.class,
+          create(String.class, WireWriter::writeString, WireReader::readString),
+          byte[].class,
+          create(byte[].class, WireWriter::writeBytes, WireReader::readBytes),
           Frontier.class,
-              create(Frontier.class, (writer, value) -> value.write(writer), Frontier::read),
+          create(Frontier.class, (writer, value) -> value.write(writer), Frontier::read),
           ProducerId.class,
-              create(ProducerId.class, (writer, value) -> value.write(writer), ProducerId::read),
+          create(ProducerId.class, (writer, value) -> value.write(writer), ProducerId::read),
           SharedBuffer.class,
-              create(SharedBuffer.class, WireWriter::setAttachment, WireReader::readAttachment),
+          create(SharedBuffer.class, WireWriter::addAttachment, WireReader::readAttachment),
+          Batches.class,
+          create(Batches.class, (writer, value) -> value.write(writer), Batches::read),
           Batch.class,
-              create(
-                  Batch.class,
-                  (writer, value) -> writer.setAttachment(value.bytes()),
-                  reader -> Batch.parse(reader.readAttachment())));
+          create(
+              Batch.class,
+              (writer, value) -> writer.addAttachment(value.bytes()),
+              reader -> Batch.parse(reader.readAttachment())));
 
   private DerivedCodecs() {}
 

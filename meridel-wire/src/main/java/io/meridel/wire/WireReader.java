@@ -63,8 +63,14 @@ public final class WireReader {
 
   /** Returns all remaining bytes as a borrowed slice of the source. */
   public SharedBuffer readAttachment() {
-    SharedBuffer attachment = source.slice(buffer.position(), buffer.remaining());
-    buffer.position(buffer.limit());
+    return readAttachment(buffer.remaining());
+  }
+
+  /** Returns the next {@code length} bytes as a borrowed slice of the source. */
+  SharedBuffer readAttachment(int length) {
+    requireBytes(length);
+    SharedBuffer attachment = source.slice(buffer.position(), length);
+    buffer.position(buffer.position() + length);
     return attachment;
   }
 

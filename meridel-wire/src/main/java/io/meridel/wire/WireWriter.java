@@ -2,7 +2,8 @@ package io.meridel.wire;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Encodes primitive values into a growing array. Integers are unsigned LEB128 unless named fixed.
@@ -11,7 +12,7 @@ public final class WireWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
   private ByteBuffer buffer = ByteBuffer.allocate(256);
-  private @Nullable SharedBuffer attachment;
+  private final List<SharedBuffer> attachments = new ArrayList<>(1);
 
   public void writeVarint(long value) {
     ensureCapacity(MAX_VARINT_BYTES);
@@ -44,16 +45,35 @@ public final class WireWriter {
     writeBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Names the bytes that follow the encoded fields. They are borrowed, not copied. */
-  public void setAttachment(SharedBuffer attachment) {
-    this.attachment = attachment;
+  /**
+   * Names bytes that follow the encoded fields and earlier attachments. They are borrowed, not
+   * copied.
+   */
+  public void addAttachment(SharedBuffer attachment) {
+    attachments.add(attachment);
   }
 
-  public @Nullable SharedBuffer getAttachment() {
-    return attachment;
+  /** Returns the attachments, in a list that is valid until {@link #clear}. */
+  public List<SharedBuffer> getAttachments() {
+    return attachments;
   }
 
-  /** Returns the number of bytes written, without the attachment. */
+  public int sumAttachmentBytes() {
+    int byteCount = 0;
+    for (SharedBuffer attachment : attachments) {
+      byteCount += attachment.size();
+    }
+    return byteCount;
+  }
+
+  /** Copies the bytes written and then the attachments into one array. */
+  public byte[] joinWithAttachments() {
+    ByteBuffer joined = ByteBuffer.allocate(size() + sumAttachmentBytes()).put(getView());
+    attachments.forEach(attachment -> joined.put(attachment.getView()));
+    return joined.array();
+  }
+
+  /** Returns the number of bytes written, without the attachments. */
   public int size() {
     return buffer.position();
   }
@@ -72,7 +92,7 @@ public final class WireWriter {
   /** Empties this writer for reuse. */
   public void clear() {
     buffer.clear();
-    attachment = null;
+    attachments.clear();
   }
 
   private void ensureCapacity(int length) {

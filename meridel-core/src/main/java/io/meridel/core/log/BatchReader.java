@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerRuns;
@@ -41,6 +42,27 @@ final class BatchReader {
   private long recentHeapBytes;
 
   private record Recent(Batch batch, long position) {}
+
+  /** Owns a reference to {@code batch}, which is null until it is read. */
+  private static final class BatchRead {
+    final BatchLocation location;
+    final String fileName;
+    @Nullable Batch batch;
+
+    BatchRead(BatchLocation location, String fileName, @Nullable Batch cached) {
+      this.location = location;
+      this.fileName = fileName;
+      this.batch = cached;
+    }
+
+    /** Returns false if the batch is unreadable. */
+    boolean run(DiskReader reader) {
+      if (batch == null) {
+        batch = StoredBatches.readBatch(reader, fileName, location);
+      }
+      return batch != null;
+    }
+  }
 
   BatchReader(Disk disk, Catalog catalog, LogConfig config) {
     this.disk = disk;
@@ -92,6 +114,64 @@ final class BatchReader {
         startRead(location);
       }
       Objects.requireNonNull(waiting.get(location)).add(callback);
+    }
+  }
+
+  void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
+    List<BatchRead> reads = new ArrayList<>();
+    long remainingBytes = maxBytes;
+    for (long sequence = range.firstSequence(); sequence <= range.lastSequence(); ) {
+      BatchLocation location = catalog.findBatch(range.stream(), sequence);
+      if (location == null || (location.length() > remainingBytes && !reads.isEmpty())) {
+        break;
+      }
+      reads.add(prepareBatchRead(location, reads.isEmpty() ? null : reads.getLast()));
+      remainingBytes -= location.length();
+      sequence = location.lastSequence() + 1;
+    }
+    Consumer<Boolean> finish = _ -> finishReads(reads, range, maxBytes, callback);
+    if (reads.stream().allMatch(read -> read.batch != null)) {
+      finish.accept(true);
+    } else {
+      disk.submit(
+          Disk.Queue.READ,
+          () -> disk.readRepeatedly(reader -> reads.stream().allMatch(read -> read.run(reader))),
+          finish);
+    }
+  }
+
+  private BatchRead prepareBatchRead(BatchLocation location, @Nullable BatchRead previous) {
+    Batch cached = getCached(location);
+    if (cached != null) {
+      cached.bytes().retain();
+    }
+    String fileName =
+        previous != null && previous.location.segment() == location.segment()
+            ? previous.fileName
+            : catalog.getFileName(location.segment());
+    return new BatchRead(location, fileName, cached);
+  }
+
+  private void finishReads(
+      List<BatchRead> reads, StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
+    List<Batch> batches = new ArrayList<>(reads.size());
+    for (BatchRead read : reads) {
+      if (read.batch == null) {
+        reportUnreadable(read.location, read.fileName);
+        break;
+      }
+      batches.add(read.batch);
+    }
+    if (batches.isEmpty() && !reads.isEmpty()) {
+      // The first batch has moved or is hidden now, and the log may have another copy.
+      readBatches(range, maxBytes, callback);
+    } else {
+      callback.accept(batches);
+    }
+    for (BatchRead read : reads) {
+      if (read.batch != null) {
+        read.batch.bytes().release();
+      }
     }
   }
 

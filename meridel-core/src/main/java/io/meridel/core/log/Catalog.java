@@ -55,9 +55,7 @@ final class Catalog {
 
   /** Returns whether {@code fileName} still holds {@code segment}, so that a bad read is damage. */
   boolean isCurrent(long segment, String fileName) {
-    boolean exists =
-        index.getSummary(segment) != null
-            || segment >= tail.getSegments().iterator().next().getId();
+    boolean exists = index.getSummary(segment) != null || tail.findSegment(segment) != null;
     return exists && fileName.equals(getFileName(segment));
   }
 

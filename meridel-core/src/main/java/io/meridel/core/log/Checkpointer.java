@@ -37,12 +37,22 @@ final class Checkpointer {
     }
   }
 
-  /** {@code rebuilt} is the earlier content of the first segment, if it had to be loaded. */
-  private record Result(
-      List<SegmentSummary> summaries,
+  /**
+   * The work on the index of one slice.
+   *
+   * @param previous the segment's summary in the manifest, if it has one
+   * @param indexId the id of a new file, which is also its key in the block cache
+   */
+  private record IndexJob(Tail.Slice slice, @Nullable SegmentSummary previous, long indexId) {}
+
+  /** {@code rebuilt} is the earlier content of the segment, if it had to be loaded. */
+  private record IndexResult(
+      IndexJob job,
+      SegmentSummary summary,
       @Nullable SegmentContent rebuilt,
-      int stateFileBytes,
-      List<Runnable> cacheUpdates) {}
+      Runnable cacheUpdate) {}
+
+  private record Result(List<IndexResult> indexes, int stateFileBytes) {}
 
   Checkpointer(
       LogParts parts,
@@ -128,23 +138,36 @@ final class Checkpointer {
     }
     writing = true;
     long id = parts.manifests().allocateFileId();
-    SegmentSummary previous =
-        parts.index().getSummary(request.capture().slices().getFirst().segment());
-    // Each index file needs an id of its own, because ids are the keys of the block cache.
-    List<Long> indexIds =
-        request.capture().slices().stream().map(_ -> parts.manifests().allocateFileId()).toList();
+    List<IndexJob> jobs =
+        request.capture().slices().stream()
+            .map(
+                slice ->
+                    new IndexJob(
+                        slice,
+                        parts.index().getSummary(slice.segment()),
+                        parts.manifests().allocateFileId()))
+            .toList();
     parts
         .tasks()
         .submit(
             Disk.Queue.CHECKPOINT,
-            () -> writeFiles(request, id, previous, indexIds),
-            result -> commit(request, id, previous, result));
+            () -> writeFiles(request, id, jobs),
+            result -> commit(request, id, result));
   }
 
-  private Result writeFiles(
-      Request request, long id, @Nullable SegmentSummary previous, List<Long> indexIds) {
-    Disk disk = parts.disk();
+  private Result writeFiles(Request request, long id, List<IndexJob> jobs) {
+    List<IndexResult> indexes = jobs.stream().map(this::writeIndex).toList();
+    request.tableChanges().forEach(changes -> changes.writeRun(id));
+    String name = FileNames.formatCheckpoint(id);
+    ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
+    BlockFiles.writeFile(parts.disk(), name, state);
+    return new Result(indexes, state.limit());
+  }
+
+  private IndexResult writeIndex(IndexJob job) {
     IndexFiles indexFiles = parts.indexFiles();
+    Tail.Slice slice = job.slice();
+    SegmentSummary previous = job.previous();
     IndexFiles.Directory directory = previous == null ? null : indexFiles.readDirectory(previous);
     SegmentContent rebuilt = null;
     // Each extension repeats the directory, so a file that is only extended grows quadratically.
@@ -157,40 +180,32 @@ final class Checkpointer {
               ? Objects.requireNonNullElse(directory, IndexFiles.createPlaceholder(previous))
               : null;
     }
-    List<SegmentSummary> summaries = new ArrayList<>();
-    for (Tail.Slice slice : request.capture().slices()) {
-      boolean first = summaries.isEmpty();
-      SegmentContent content =
-          first && rebuilt != null && directory == null
-              ? rebuilt.concatenate(slice.content())
-              : slice.content();
-      SegmentSummary.Index index =
-          first && previous != null && directory != null
-              ? indexFiles.extend(disk, slice.segment(), previous.index(), directory, content)
-              : indexFiles.create(disk, slice.segment(), indexIds.get(summaries.size()), content);
-      summaries.add(
-          new SegmentSummary(
-              slice.segment(),
-              0,
-              slice.fileBytes(),
-              slice.endOffset(),
-              slice.journalStart(),
-              slice.journalEnd(),
-              index));
-    }
-    request.tableChanges().forEach(changes -> changes.writeRun(id));
-    String name = FileNames.formatCheckpoint(id);
-    ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
-    BlockFiles.writeFile(disk, name, state);
-    List<Runnable> cacheUpdates =
-        summaries.stream().map(summary -> parts.index().loadNewBlocks(summary, previous)).toList();
-    return new Result(summaries, rebuilt, state.limit(), cacheUpdates);
+    SegmentContent content =
+        rebuilt != null && directory == null
+            ? rebuilt.concatenate(slice.content())
+            : slice.content();
+    SegmentSummary.Index index =
+        previous != null && directory != null
+            ? indexFiles.extend(parts.disk(), slice.segment(), previous.index(), directory, content)
+            : indexFiles.create(parts.disk(), slice.segment(), job.indexId(), content);
+    SegmentSummary summary =
+        new SegmentSummary(
+            slice.segment(),
+            0,
+            slice.fileBytes(),
+            slice.endOffset(),
+            slice.journalStart(),
+            slice.journalEnd(),
+            index);
+    return new IndexResult(job, summary, rebuilt, parts.index().loadNewBlocks(summary, previous));
   }
 
-  private void commit(Request request, long id, @Nullable SegmentSummary previous, Result result) {
-    if (previous != null && result.rebuilt() != null) {
-      parts.catalog().checkRebuiltIndex(previous, result.rebuilt());
-      parts.catalog().reportFindings();
+  private void commit(Request request, long id, Result result) {
+    for (IndexResult index : result.indexes()) {
+      if (index.job().previous() != null && index.rebuilt() != null) {
+        parts.catalog().checkRebuiltIndex(index.job().previous(), index.rebuilt());
+        parts.catalog().reportFindings();
+      }
     }
     List<Manifest.Run> newRuns = new ArrayList<>();
     request.tableChanges().forEach(changes -> newRuns.addAll(changes.registerRun()));
@@ -202,13 +217,13 @@ final class Checkpointer {
                     .withReplayStart(request.capture().getEnd()),
             () -> {
               parts.states().addState(id, request.state().array());
-              result.cacheUpdates().forEach(Runnable::run);
+              result.indexes().forEach(index -> index.cacheUpdate().run());
               parts.tail().remove(request.capture());
-              result
-                  .summaries()
-                  .subList(0, result.summaries().size() - 1)
+              result.indexes().stream()
+                  .filter(index -> index.job().slice().isFinal())
                   .forEach(
-                      summary -> observer.onSegmentCheckpointed(SegmentInfo.describe(summary)));
+                      index ->
+                          observer.onSegmentCheckpointed(SegmentInfo.describe(index.summary())));
               request.tableChanges().forEach(changes -> changes.finish());
               requests.remove();
               writing = false;
@@ -224,8 +239,8 @@ final class Checkpointer {
     List<Manifest.Checkpoint> checkpoints = new ArrayList<>(manifest.checkpoints());
     checkpoints.add(new Manifest.Checkpoint(id, result.stateFileBytes(), false, runs));
     Manifest edited = manifest.withCheckpoints(checkpoints);
-    for (SegmentSummary summary : result.summaries()) {
-      edited = edited.withSegment(summary.id(), summary);
+    for (IndexResult index : result.indexes()) {
+      edited = edited.withSegment(index.summary().id(), index.summary());
     }
     return edited;
   }

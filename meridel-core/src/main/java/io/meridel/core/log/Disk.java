@@ -13,8 +13,15 @@ import java.util.function.Supplier;
  * creations, renames and deletions only after {@link #syncDirectory}.
  */
 public interface Disk extends DiskReader {
+  int MAX_BACKLOG_WRITES = 4;
+
   /** Opens a file for writing, and creates it if it is missing. */
   Output open(String name);
+
+  /** Like {@link #open}, for large appends that run beside those to other files. */
+  default Output openBulk(String name) {
+    return open(name);
+  }
 
   /** Renames atomically, replacing any file named {@code target}. */
   void rename(String source, String target);
@@ -53,7 +60,10 @@ public interface Disk extends DiskReader {
   /** Runs {@code callback} on the node's thread after {@code delayMillis}. */
   void schedule(long delayMillis, Runnable callback);
 
-  /** Queues run independently. All except {@link #READ} run and complete their tasks in order. */
+  /**
+   * Queues run independently. All except {@link #READ} and {@link #BACKLOG} run and complete their
+   * tasks in order.
+   */
   enum Queue {
     WRITE,
     SYNC,
@@ -68,7 +78,9 @@ public interface Disk extends DiskReader {
     /** The index of a segment that is being freed must not wait behind the reads of batches. */
     CLEANING,
     /** Compaction, merging and scrubbing. */
-    BULK
+    BULK,
+    /** Writes and syncs of bulk segments, up to {@link #MAX_BACKLOG_WRITES} at a time. */
+    BACKLOG
   }
 
   /** A file that is open for writing. One thread may sync it while another writes. */

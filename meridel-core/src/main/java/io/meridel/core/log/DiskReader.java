@@ -2,6 +2,7 @@ package io.meridel.core.log;
 
 import io.meridel.wire.SharedBuffer;
 import java.util.NavigableMap;
+import java.util.function.Function;
 
 /** Blocking, thread-safe reads of one flat data directory. They raise {@link DiskException}. */
 public interface DiskReader {
@@ -16,4 +17,9 @@ public interface DiskReader {
    * The caller releases the result.
    */
   SharedBuffer read(String name, long offset, int length);
+
+  /** Runs {@code reads} on this thread, with a reader that may keep a file open between them. */
+  default <T> T readRepeatedly(Function<DiskReader, T> reads) {
+    return reads.apply(this);
+  }
 }

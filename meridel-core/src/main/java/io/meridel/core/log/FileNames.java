@@ -12,7 +12,10 @@ final class FileNames {
   static final String SCRUB_POSITION = "scrub";
   static final String NEW_SEGMENT = "segment.tmp";
 
-  private static final Pattern APPENDED_SEGMENT = Pattern.compile("0[0-9a-f]{15}\\.segment");
+  /** Bulk segments have the ids from this one on, and main segments those below it. */
+  static final long FIRST_BULK_SEGMENT = 1L << 60;
+
+  private static final Pattern APPENDED_SEGMENT = Pattern.compile("[01][0-9a-f]{15}\\.segment");
   private static final Pattern LOG_FILE =
       Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16})?\\.(segment|index|checkpoint|marks|streams)");
 
@@ -37,7 +40,17 @@ final class FileNames {
     return Ids.format(id) + "." + table.name().toLowerCase(Locale.ROOT);
   }
 
-  /** Returns the id of a segment that is not compacted, or 0 for any other file. */
+  static boolean isBulk(long segment) {
+    return segment >= FIRST_BULK_SEGMENT;
+  }
+
+  /** Returns the id of a main segment that is not compacted, or 0 for any other file. */
+  static long parseMainSegment(String name) {
+    long segment = parseAppendedSegment(name);
+    return isBulk(segment) ? 0 : segment;
+  }
+
+  /** Returns the id of a main or bulk segment that is not compacted, or 0 for any other file. */
   static long parseAppendedSegment(String name) {
     return APPENDED_SEGMENT.matcher(name).matches()
         ? HexFormat.fromHexDigitsToLong(name, 0, 16)

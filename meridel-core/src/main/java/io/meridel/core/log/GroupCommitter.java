@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A small group is written and synced by one task, which saves two thread switches. A large one
  * is written while the previous one syncs. A segment is synced through its seal before the next one
- * is written, so only the last segment in use can have a torn tail.
+ * is written, so only the last main segment in use can have a torn tail.
  */
 final class GroupCommitter {
   private static final int MIN_PIPELINED_BYTES = 256 * 1024;
@@ -23,15 +23,15 @@ final class GroupCommitter {
   /** Long enough that a busy log, whose next write says the same, writes no END records. */
   private static final long END_RECORD_DELAY_MILLIS = 50;
 
-  private static final byte[] PADDING = new byte[RecordHeader.ALIGNMENT];
-
   private final Disk disk;
   private final Runnable durableListener;
   private final Deque<Pending> queue = new ArrayDeque<>();
   private @Nullable Boundary written;
   private long appendedPosition;
-  private long committedPosition;
   private long durablePosition;
+  private long appendedMainBytes;
+  private long committedMainBytes;
+  private long durableMainBytes;
   private boolean writing;
   private boolean syncing;
   private boolean endRecordScheduled;
@@ -45,9 +45,21 @@ final class GroupCommitter {
 
   record SealPayload(OpenSegment successor) implements Payload {}
 
-  /** The end of a record. {@code journalEnd} counts that record. */
+  /** Adds the last {@code addedBytes} before {@code endOffset} of a bulk segment to the log. */
+  record BulkPayload(long segment, int endOffset, int addedBytes) implements Payload {}
+
+  /**
+   * The end of a record. {@code journalEnd} counts that record.
+   *
+   * @param mainBytes the part of {@code position} that lies in main segments
+   */
   private record Boundary(
-      OpenSegment segment, int offset, long position, long journalEnd, boolean sealed) {}
+      OpenSegment segment,
+      int offset,
+      long position,
+      long mainBytes,
+      long journalEnd,
+      boolean sealed) {}
 
   private record Pending(Payload payload, int offset, Boundary end) {}
 
@@ -69,6 +81,10 @@ final class GroupCommitter {
     return durablePosition;
   }
 
+  long getUnsyncedBytes() {
+    return appendedMainBytes - durableMainBytes;
+  }
+
   /** Queues a record at the end of {@code segment}, whose journal range already includes it. */
   long append(OpenSegment segment, Payload payload, int recordBytes) {
     int offset = segment.endOffset;
@@ -77,21 +93,30 @@ final class GroupCommitter {
       batch.bytes().retain();
     }
     segment.endOffset += seal ? 0 : recordBytes;
-    appendedPosition += recordBytes;
+    appendedMainBytes += recordBytes;
+    appendedPosition +=
+        recordBytes + (payload instanceof BulkPayload bulk ? bulk.addedBytes() : 0L);
     Boundary end =
-        new Boundary(segment, offset + recordBytes, appendedPosition, segment.journalEnd, seal);
+        new Boundary(
+            segment,
+            offset + recordBytes,
+            appendedPosition,
+            appendedMainBytes,
+            segment.journalEnd,
+            seal);
     queue.add(new Pending(payload, offset, end));
     return appendedPosition;
   }
 
   void commit() {
-    committedPosition = appendedPosition;
+    committedMainBytes = appendedMainBytes;
     startWork();
   }
 
   /** Starts whatever write and sync can start now. */
   void startWork() {
-    boolean large = committedPosition - getWrittenPosition() >= MIN_PIPELINED_BYTES;
+    boolean large =
+        committedMainBytes - (written == null ? 0 : written.mainBytes()) >= MIN_PIPELINED_BYTES;
     if (!writing && (large || !syncing)) {
       List<Pending> group = takeGroup();
       if (!group.isEmpty()) {
@@ -121,7 +146,7 @@ final class GroupCommitter {
   }
 
   private boolean canJoin(Pending first, Pending next) {
-    return next.end().position() <= committedPosition
+    return next.end().mainBytes() <= committedMainBytes
         && next.end().segment().getId() == first.end().segment().getId()
         && next.offset() - first.offset() < MAX_GROUP_BYTES
         && (!(next.payload() instanceof SealPayload(OpenSegment successor)) || successor.isReady());
@@ -155,6 +180,7 @@ final class GroupCommitter {
   private void finishSync(Boundary end) {
     syncing = false;
     durablePosition = end.position();
+    durableMainBytes = end.mainBytes();
     end.segment().syncedOffset = end.offset();
     if (end.sealed()) {
       disk.execute(Disk.Queue.SYNC, Objects.requireNonNull(end.segment().output)::close, () -> {});
@@ -189,6 +215,9 @@ final class GroupCommitter {
                 RecordHeader.createBatch(batch, syncedOffset, journalEnd);
             case JournalPayload(JournalRecord record) ->
                 RecordHeader.createJournal(record.bytes(), syncedOffset, record.index());
+            case BulkPayload bulk ->
+                RecordHeader.createBulkCommit(
+                    bulk.segment(), bulk.endOffset(), syncedOffset, journalEnd);
             case SealPayload _ ->
                 RecordHeader.createTrailer(RecordHeader.SEAL, syncedOffset, journalEnd);
           };
@@ -198,7 +227,7 @@ final class GroupCommitter {
       } else if (pending.payload() instanceof JournalPayload(JournalRecord record)) {
         buffers.add(ByteBuffer.wrap(record.bytes()));
       }
-      buffers.add(ByteBuffer.wrap(PADDING, 0, -header.length() & (RecordHeader.ALIGNMENT - 1)));
+      buffers.add(header.getPadding());
     }
     output.append(group.getFirst().offset(), buffers);
     for (Pending pending : group) {

@@ -34,6 +34,16 @@ public interface Log extends StreamArchive {
    */
   long appendBatch(Batch batch);
 
+  /**
+   * Queues a batch of backlog, which other threads write to a bulk segment after the next {@link
+   * #commit}. {@code onAppended} runs later, in the order of the calls. The batch is then in the
+   * log as after {@link #appendBatch}, and until then it only takes space.
+   */
+  void appendBacklog(Batch batch, Runnable onAppended);
+
+  /** Returns the size of the batches for which {@link #appendBacklog} has not yet called back. */
+  long getQueuedBacklogBytes();
+
   /** Appends a journal record with index {@link #getJournalEnd}. Returns the position after it. */
   long appendJournal(byte[] record);
 
@@ -44,6 +54,9 @@ public interface Log extends StreamArchive {
   long getAppendedPosition();
 
   long getDurablePosition();
+
+  /** Returns the size of the appended records that wait for their write or sync. */
+  long getUnsyncedBytes();
 
   /** Returns the first index from which all journal records are readable. It starts at 0. */
   long getJournalStart();
@@ -85,6 +98,14 @@ public interface Log extends StreamArchive {
    * It borrows the batch, and gets null if the batch is freed or damaged.
    */
   void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback);
+
+  /**
+   * Reads consecutive verified batches, from the one that contains the start of {@code range}: at
+   * least one, and further ones that begin in the range and fit into {@code maxBytes}. They end
+   * before a batch that is missing or damaged, so there may be none. {@code callback} borrows them,
+   * and runs at once if all are cached.
+   */
+  void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */
   long getProducerMark(ProducerId producer);
@@ -165,7 +186,7 @@ public interface Log extends StreamArchive {
   /** Returns the files of the retained state. */
   SpillFiles getRetainedFiles();
 
-  /** Returns all segments, oldest first, in time linear in their number. */
+  /** Returns all segments, oldest first and the active one last, in about linear time. */
   List<SegmentInfo> listSegments();
 
   /** Reads the index of {@code segment} synchronously. Returns its batches in append order. */

@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,7 +20,10 @@ public final class LogInspector {
   private final BlockFiles blocks;
   private final IndexFiles indexFiles;
 
-  /** Receives the directory's content. Segments and their records come in append order. */
+  /** The committed end of each bulk segment that is not compacted. */
+  private final Map<Long, Integer> bulkEndOffsets = new TreeMap<>();
+
+  /** Receives the directory's content. The main and then the bulk segments come in append order. */
   public interface Visitor {
     default void onOwner(long clusterId, String serverName, long diskId) {}
 
@@ -105,7 +109,9 @@ public final class LogInspector {
             blocks.describeFile(summary.formatIndexName())
                 + " is missing, truncated or corrupt; the server rebuilds it");
       }
-      if (summary.id() < replaySegment) {
+      if (FileNames.isBulk(summary.id()) && summary.compactionId() == 0) {
+        bulkEndOffsets.put(summary.id(), summary.endOffset());
+      } else if (summary.id() < replaySegment || summary.compactionId() != 0) {
         inspectSegment(
             SegmentFile.of(blocks.diskId(), summary.id(), summary.compactionId()), 0, true);
       }
@@ -117,6 +123,22 @@ public final class LogInspector {
       SegmentFile file = SegmentFile.of(blocks.diskId(), id, 0);
       more = inspectSegment(file, checkpointedOffset, id < lastUsed).isSealed() || id < lastUsed;
     }
+    bulkEndOffsets.forEach(this::inspectBulkSegment);
+  }
+
+  private void inspectBulkSegment(long segment, int endOffset) {
+    SegmentFile file = SegmentFile.of(blocks.diskId(), segment, 0);
+    visitor.onSegment(file.name(), files.getOrDefault(file.name(), 0L));
+    BulkScan scan = BulkScan.read(reader, file, RecordHeader.BYTES, endOffset);
+    inspectRecords(file, scan.records());
+    scan.unidentifiedDamage().forEach(visitor::onDamage);
+  }
+
+  /** An earlier commit record may name a bulk segment that is freed. */
+  private boolean isReplayed(SegmentFile file, ScannedRecord record) {
+    Manifest.ReplayStart start = manifest.replayStart();
+    return file.segment() > start.segment()
+        || (file.segment() == start.segment() && record.offset() >= start.offset());
   }
 
   private SegmentScan inspectSegment(SegmentFile file, int checkpointedOffset, boolean followed) {
@@ -124,7 +146,16 @@ public final class LogInspector {
     visitor.onSegment(file.name(), fileBytes);
     SegmentScan scan =
         new SegmentScan(reader, file, fileBytes, RecordHeader.BYTES, checkpointedOffset, followed);
-    for (ScannedRecord record : scan.getRecords()) {
+    inspectRecords(file, scan.getRecords());
+    scan.getUnidentifiedDamage().forEach(visitor::onDamage);
+    if (!scan.getTornRecords().isEmpty()) {
+      visitor.onTornTail(file.name(), scan.getEndOffset());
+    }
+    return scan;
+  }
+
+  private void inspectRecords(SegmentFile file, List<ScannedRecord> records) {
+    for (ScannedRecord record : records) {
       if (!record.intact()) {
         visitor.onDamage(
             blocks.describeFile(file.name())
@@ -137,13 +168,10 @@ public final class LogInspector {
             record.toLocation(file.segment(), indexFiles.serverId()), record.batchHeader());
       } else if (record.journalRecord() != null) {
         visitor.onJournal(record.journalRecord().index(), record.journalRecord().bytes());
+      } else if (record.header().type() == RecordHeader.BULK_COMMIT && isReplayed(file, record)) {
+        bulkEndOffsets.merge(record.header().stream(), record.header().count(), Math::max);
       }
     }
-    scan.getUnidentifiedDamage().forEach(visitor::onDamage);
-    if (!scan.getTornRecords().isEmpty()) {
-      visitor.onTornTail(file.name(), scan.getEndOffset());
-    }
-    return scan;
   }
 
   private void reportFailure(Runnable check) {

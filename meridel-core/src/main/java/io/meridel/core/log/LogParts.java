@@ -16,8 +16,12 @@ record LogParts(
     return indexFiles.blocks();
   }
 
-  /** Returns the summary of a segment that is sealed and passed by a checkpoint, or null. */
+  /** Returns the summary of a segment that is closed and passed by a checkpoint, or null. */
   @Nullable SegmentSummary getCheckpointedSummary(long segment) {
-    return segment < manifests.get().replayStart().segment() ? index.getSummary(segment) : null;
+    boolean passed =
+        FileNames.isBulk(segment)
+            ? tail.findSegment(segment) == null
+            : segment < manifests.get().replayStart().segment();
+    return passed ? index.getSummary(segment) : null;
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replayStart where the newest checkpoint ends. Its segment is 0 until the first one exists.
  * @param journalStart the index after the last journal record that compaction removed
- * @param segments ascending, up to and including that of {@code replayStart}
+ * @param segments ascending: the main ones up to that of {@code replayStart}, and bulk ones
  * @param checkpoints ascending
  */
 record Manifest(
@@ -29,7 +29,10 @@ record Manifest(
     List<SegmentSummary> segments,
     List<Checkpoint> checkpoints) {
   private static final int MAGIC = 0x4D52444C;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 1 has the same manifest. Its readers would ignore bulk segments. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
   private static final Codec<Manifest> CODEC = Codec.derive(Manifest.class);
 
@@ -65,9 +68,9 @@ record Manifest(
       throw new DiskException(path + " is missing, empty, corrupt or not a Meridel manifest");
     }
     int version = prefix.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new DiskException(
-          path + " has format version " + version + "; this server reads " + FORMAT_VERSION);
+          path + " has format version " + version + "; this server reads 1 to " + FORMAT_VERSION);
     }
     ByteBuffer payload =
         blocks.requireBlock(FileNames.MANIFEST, PREFIX_BYTES, (int) fileBytes - PREFIX_BYTES);
@@ -76,6 +79,12 @@ record Manifest(
     } catch (MalformedDataException e) {
       throw new DiskException(path + " is malformed: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns whether the manifest, which {@link #read} has accepted, is of an earlier version. */
+  static boolean isOutdated(DiskReader reader) {
+    return BlockFiles.readBytes(reader, FileNames.MANIFEST, 0, PREFIX_BYTES).getInt(Integer.BYTES)
+        < FORMAT_VERSION;
   }
 
   /** Replaces the manifest durably and returns its size. The files that it names are synced. */

@@ -83,6 +83,15 @@ final class ManifestStore {
     manifest.write(disk);
   }
 
+  /** Runs {@code callback} once the durable manifest has the current format version. */
+  void upgradeFormat(Runnable callback) {
+    if (Manifest.isOutdated(disk)) {
+      update(UnaryOperator.identity(), callback);
+    } else {
+      callback.run();
+    }
+  }
+
   /**
    * Applies {@code change} to the newest manifest, on another thread. {@code callback} runs once
    * that is durable.

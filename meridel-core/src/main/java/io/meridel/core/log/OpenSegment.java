@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenSegment {
   /** Capacities are multiples of this, so that direct I/O never extends a file. */
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
 
   final SegmentFile file;
   final Map<Long, StreamRange> streams = new TreeMap<>();
@@ -25,6 +25,15 @@ final class OpenSegment {
   int syncedOffset = RecordHeader.BYTES;
   long journalStart;
   long journalEnd;
+
+  /** Whether no record will be added. */
+  boolean closed;
+
+  /** Whether a checkpoint has captured the segment since it was closed. */
+  boolean capturedWhole;
+
+  /** The part of the capacity that the manifest's totals include. */
+  int manifestBytes;
 
   /** The records that no checkpoint has captured. */
   SegmentContent content = SegmentContent.createEmpty();

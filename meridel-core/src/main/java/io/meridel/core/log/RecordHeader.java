@@ -45,6 +45,10 @@ record RecordHeader(
   /** The last record, written once the next segment's file exists. */
   static final int SEAL = 5;
 
+  /** States that the bulk segment {@code stream} is synced up to the offset {@code count}. */
+  static final int BULK_COMMIT = 6;
+
+  private static final byte[] PADDING = new byte[ALIGNMENT];
   private static final int TYPE_SHIFT = 26;
   private static final int MARKER_OFFSET = 4;
 
@@ -54,6 +58,12 @@ record RecordHeader(
 
   static RecordHeader createTrailer(int type, int syncedOffset, long journalIndex) {
     return new RecordHeader(type, 0, syncedOffset, 0, 0, journalIndex, 0, 0);
+  }
+
+  static RecordHeader createBulkCommit(
+      long bulkSegment, int bulkOffset, int syncedOffset, long journalIndex) {
+    return new RecordHeader(
+        BULK_COMMIT, 0, syncedOffset, 0, bulkOffset, journalIndex, bulkSegment, 0);
   }
 
   static RecordHeader createJournal(byte[] record, int syncedOffset, long journalIndex) {
@@ -118,6 +128,11 @@ record RecordHeader(
     fields.putInt(syncedOffset).putInt(payloadChecksum).putInt(count);
     fields.putLong(journalIndex).putLong(stream).putLong(firstSequence);
     return fields.putInt(0, computeChecksum(fields, file, offset)).flip();
+  }
+
+  /** Returns the bytes between the payload and the next record. */
+  ByteBuffer getPadding() {
+    return ByteBuffer.wrap(PADDING, 0, -length & (ALIGNMENT - 1));
   }
 
   /** Never 0, so that a search through unwritten space computes no checksums. */

@@ -19,6 +19,7 @@ final class Recovery {
   private final Log.Replay replay;
   private final Map<String, Long> files;
   private boolean tailDamaged;
+  private boolean mayLackBulkCommits;
 
   Recovery(
       LogParts parts, SegmentAllocator allocator, SegmentRewriter rewriter, Log.Replay replay) {
@@ -32,7 +33,7 @@ final class Recovery {
   /** Returns the highest segment in {@code files} that has records, or else {@code first}. */
   static long findLastUsedSegment(BlockFiles blocks, Map<String, Long> files, long first) {
     return files.keySet().stream()
-        .map(FileNames::parseAppendedSegment)
+        .map(FileNames::parseMainSegment)
         .filter(id -> id > first)
         .sorted(Comparator.reverseOrder())
         .filter(id -> hasRecords(blocks, id))
@@ -48,11 +49,20 @@ final class Recovery {
     for (Manifest.Checkpoint checkpoint : manifest.checkpoints()) {
       state = parts.states().getState(checkpoint.id());
     }
-    manifest.segments().forEach(this::checkFileSizes);
+    manifest.segments().forEach(this::checkFileSize);
     if (state != null) {
       replay.onCheckpoint(state);
     }
     replaySegments(manifest.replayStart());
+    files.keySet().stream()
+        .map(FileNames::parseAppendedSegment)
+        .filter(FileNames::isBulk)
+        .forEach(this::finishBulkSegment);
+    for (SegmentSummary summary : manifest.segments()) {
+      if (files.getOrDefault(summary.formatIndexName(), 0L) < summary.index().fileBytes()) {
+        rewriter.repairIndex(summary.id());
+      }
+    }
     return tailDamaged;
   }
 
@@ -63,7 +73,7 @@ final class Recovery {
         || reader.isSkipped(RecordHeader.BYTES);
   }
 
-  private void checkFileSizes(SegmentSummary summary) {
+  private void checkFileSize(SegmentSummary summary) {
     long fileBytes = files.getOrDefault(summary.formatFileName(), 0L);
     if (fileBytes < summary.endOffset()) {
       List<BatchLocation> batches = parts.index().listBatches(summary);
@@ -71,9 +81,6 @@ final class Recovery {
       batches.stream()
           .filter(location -> location.offset() + location.length() > fileBytes)
           .forEach(parts.catalog()::markDamaged);
-    }
-    if (files.getOrDefault(summary.formatIndexName(), 0L) < summary.index().fileBytes()) {
-      rewriter.repairIndex(summary.id());
     }
   }
 
@@ -123,15 +130,83 @@ final class Recovery {
         replayJournal(null);
       }
       if (header.type() == RecordHeader.BATCH) {
-        replayBatch(file, record);
+        replayBatch(segment, record);
+      } else if (header.type() == RecordHeader.BULK_COMMIT) {
+        replayBulkSegment(header.stream(), header.count());
       } else if (header.type() == RecordHeader.JOURNAL
           && header.journalIndex() == tail.getJournalEnd()) {
         replayJournal(record.journalRecord());
       }
     }
-    scan.getUnidentifiedDamage().forEach(parts.catalog()::addUnidentifiedDamage);
-    tailDamaged |= !scan.getUnidentifiedDamage().isEmpty();
+    addUnidentifiedDamage(scan.getUnidentifiedDamage());
+    mayLackBulkCommits |= !scan.getUnidentifiedDamage().isEmpty();
     return segment;
+  }
+
+  /** Replays the batches before {@code endOffset} that the log does not have yet. */
+  private void replayBulkSegment(long id, int endOffset) {
+    OpenSegment segment = describeBulkSegment(id);
+    if (segment == null || endOffset <= segment.endOffset) {
+      return;
+    }
+    if (parts.tail().findSegment(id) == null) {
+      parts.disk().syncIfPresent(segment.file.name());
+    }
+    BulkScan scan = BulkScan.read(parts.disk(), segment.file, segment.endOffset, endOffset);
+    parts.tail().extendBulkSegment(segment, endOffset);
+    // A checkpoint must not state a size below the end of the records.
+    segment.capacity = Math.max(segment.capacity, endOffset);
+    for (ScannedRecord record : scan.records()) {
+      tailDamaged |= !record.intact();
+      replayBatch(segment, record);
+    }
+    addUnidentifiedDamage(scan.unidentifiedDamage());
+  }
+
+  /**
+   * Deletes a file with no committed batch. If commit records may be among the damage, the intact
+   * batches after the last known commit count as committed, and the next checkpoint records that.
+   */
+  private void finishBulkSegment(long id) {
+    OpenSegment segment = describeBulkSegment(id);
+    if (segment != null && mayLackBulkCommits) {
+      replayBulkSegment(id, BulkScan.findIntactEnd(parts.disk(), segment.file, segment.endOffset));
+    }
+    SegmentSummary summary = parts.index().getSummary(id);
+    if (parts.tail().findSegment(id) != null) {
+      return;
+    }
+    if (summary == null || segment == null) {
+      parts.disk().delete(FileNames.formatSegment(id, 0));
+    } else if (segment.capacity > summary.fileBytes()) {
+      // An interrupted write has extended the file, and the budget must count that.
+      parts.tail().addSegment(segment);
+    }
+  }
+
+  /** Returns what is known of a bulk segment so far, or null if it is compacted. */
+  private @Nullable OpenSegment describeBulkSegment(long id) {
+    OpenSegment replayed = parts.tail().findSegment(id);
+    SegmentSummary summary = parts.index().getSummary(id);
+    if (replayed != null || (summary != null && summary.compactionId() != 0)) {
+      return replayed;
+    }
+    SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), id, 0);
+    OpenSegment segment =
+        new OpenSegment(file, Math.toIntExact(files.getOrDefault(file.name(), 0L)));
+    segment.closed = true;
+    if (summary != null) {
+      segment.endOffset = summary.endOffset();
+      segment.syncedOffset = summary.endOffset();
+      segment.manifestBytes = summary.fileBytes();
+      summary.index().streams().forEach(range -> segment.streams.put(range.stream(), range));
+    }
+    return segment;
+  }
+
+  private void addUnidentifiedDamage(List<String> descriptions) {
+    descriptions.forEach(parts.catalog()::addUnidentifiedDamage);
+    tailDamaged |= !descriptions.isEmpty();
   }
 
   private void replayJournal(@Nullable JournalRecord record) {
@@ -140,9 +215,9 @@ final class Recovery {
     replay.onJournal(index, record == null ? null : record.bytes());
   }
 
-  private void replayBatch(SegmentFile file, ScannedRecord record) {
-    BatchLocation location = record.toLocation(file.segment(), parts.indexFiles().serverId());
-    parts.tail().addBatch(location);
+  private void replayBatch(OpenSegment segment, ScannedRecord record) {
+    BatchLocation location = record.toLocation(segment.getId(), parts.indexFiles().serverId());
+    parts.tail().addBatch(segment, location);
     if (!record.intact()) {
       parts.catalog().markDamaged(location);
     }

@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -32,12 +33,12 @@ final class Scrubber {
       verifyRemaining(maxBytes, callback);
       return;
     }
-    if (nextSegment > parts.tail().getActive().getId()) {
+    long segment = findSegmentFrom(nextSegment);
+    if (segment == Long.MAX_VALUE) {
       nextSegment = 0;
       parts.states().repairFiles(() -> scrub(maxBytes, callback));
       return;
     }
-    long segment = findSegmentFrom(nextSegment);
     nextSegment = segment + 1;
     fileName = parts.catalog().getFileName(segment);
     SegmentSummary summary = parts.index().getSummary(segment);
@@ -157,9 +158,10 @@ final class Scrubber {
     }
   }
 
-  /** Every segment from the start of the tail on exists, whether or not it has a summary. */
+  /** Returns the lowest id from {@code segment} on, or the maximum. */
   private long findSegmentFrom(long segment) {
-    long tailSegment = Math.max(segment, parts.tail().getSegments().iterator().next().getId());
+    long tailSegment =
+        Objects.requireNonNullElse(parts.tail().findSegmentFrom(segment), Long.MAX_VALUE);
     SegmentSummary summary = parts.index().findSummaryFrom(segment);
     return summary == null ? tailSegment : Math.min(summary.id(), tailSegment);
   }

@@ -89,7 +89,7 @@ final class SegmentAllocator {
     lastSegment = last;
     boolean intact = true;
     for (Map.Entry<String, Long> entry : files.entrySet()) {
-      long id = FileNames.parseAppendedSegment(entry.getKey());
+      long id = FileNames.parseMainSegment(entry.getKey());
       if (id > last) {
         SegmentFile file = SegmentFile.of(diskId, id, 0);
         int capacity = SegmentScanner.readCapacity(disk, file);
@@ -143,6 +143,11 @@ final class SegmentAllocator {
     long fileCount = (unreservedBytes + deletions.getPendingBytes()) / segmentBytes;
 
     deleteFreeFiles(Math.max(0, fileCount - 1) + countSegmentsAwaitingFile());
+  }
+
+  /** Hands over a free file of {@link #getSegmentBytes} that no main segment awaits, or null. */
+  @Nullable String takeFreeFile() {
+    return sumIdleFreeBytes() > 0 ? freeFiles.remove() : null;
   }
 
   /** Returns the size of the free files that no segment is about to reuse. */

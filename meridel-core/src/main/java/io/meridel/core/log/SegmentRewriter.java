@@ -46,7 +46,7 @@ final class SegmentRewriter {
   }
 
   void compact(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
-    if (segment >= parts.manifests().get().replayStart().segment()) {
+    if (parts.tail().findSegment(segment) != null) {
       throw new IllegalArgumentException("no checkpoint has passed segment " + segment);
     }
     enqueue(new Job(segment, keep, callback));
@@ -170,7 +170,6 @@ final class SegmentRewriter {
 
   private void commitCompaction(Job job, SegmentSummary old, @Nullable Copied copied) {
     SegmentSummary compacted = copied == null ? null : copied.summary();
-
     parts
         .manifests()
         .update(

@@ -16,8 +16,10 @@ final class SegmentScanner {
   private SharedBuffer window = SharedBuffer.wrap(ByteBuffer.allocate(0));
   private ByteBuffer windowView = window.getView();
   private int windowOffset;
+  private final int windowBytes;
 
-  private SegmentScanner(DiskReader reader, SegmentFile file) {
+  private SegmentScanner(DiskReader reader, SegmentFile file, int windowBytes) {
+    this.windowBytes = windowBytes;
     this.reader = reader;
     this.file = file;
   }
@@ -25,7 +27,8 @@ final class SegmentScanner {
   /** Returns the records that start from {@code startOffset} to before {@code endOffset}. */
   static List<ScannedRecord> scan(
       DiskReader reader, SegmentFile file, int startOffset, int endOffset) {
-    SegmentScanner scanner = new SegmentScanner(reader, file);
+    SegmentScanner scanner =
+        new SegmentScanner(reader, file, Math.min(WINDOW_BYTES, endOffset - startOffset));
     try {
       return scanner.scanRange(startOffset, endOffset);
     } finally {
@@ -92,7 +95,7 @@ final class SegmentScanner {
   /** Moves the window over the range if needed. Returns false if the file ends before it does. */
   private boolean load(int offset, int length) {
     if (offset < windowOffset || offset + length > windowOffset + windowView.limit()) {
-      SharedBuffer next = reader.read(file.name(), offset, Math.max(length, WINDOW_BYTES));
+      SharedBuffer next = reader.read(file.name(), offset, Math.max(length, windowBytes));
       window.release();
       window = next;
       windowView = next.getView();

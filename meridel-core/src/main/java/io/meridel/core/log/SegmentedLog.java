@@ -7,6 +7,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedLog implements Log {
   private static final long MAX_REPLAY_BYTES = 256 << 20;
   private static final long MAX_UNINDEXED_BYTES = 8 << 20;
+  private static final int MIN_FREE_SEGMENTS_FOR_BULK = 4;
+  private static final int PREFETCHED_MESSAGE_COUNT = 4096;
   private static final long ARCHIVE_CACHE_BYTES = 1 << 20;
   private static final long CACHE_ENTRY_OVERHEAD_BYTES = 80;
 
@@ -39,6 +42,7 @@ public final class SegmentedLog implements Log {
   private final Tail tail;
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
+  private final BulkWriter bulkWriter;
   private final BatchReader reader;
   private final MergeSpace mergeSpace;
   private final RunTable<ProducerId, Long> marks;
@@ -91,6 +95,7 @@ public final class SegmentedLog implements Log {
             new CheckpointStates(disk, tasks, manifests, blocks));
     allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
+    bulkWriter = new BulkWriter(parts, allocator, new BulkTarget());
     reader = new BatchReader(disk, catalog, config);
     mergeSpace = new MergeSpace(manifests, () -> Math.max(0, -getCopyableBytes()));
     marks =
@@ -127,30 +132,29 @@ public final class SegmentedLog implements Log {
     tailDamaged = new Recovery(parts, allocator, rewriter, replay).run();
     durableListener = listener::onDurable;
     limitFreeFiles();
+    parts.manifests().upgradeFormat(bulkWriter::enable);
     parts.catalog().startReporting(listener);
   }
 
   @Override
   public long appendBatch(Batch batch) {
-    BatchHeader header = batch.header();
-    int length = batch.bytes().size();
-    int recordBytes = reserveSpace(length);
+    int recordBytes = reserveSpace(batch.bytes().size());
     OpenSegment segment = tail.getActive();
-    BatchLocation location =
-        new BatchLocation(
-            header.stream(),
-            header.firstSequence(),
-            header.computeLastSequence(),
-            segment.getId(),
-            segment.endOffset + RecordHeader.BYTES,
-            length,
-            header.custodians().contains(parts.indexFiles().serverId()));
-    tail.addBatch(location);
+    int offset = segment.endOffset;
     long position = committer.append(segment, new GroupCommitter.BatchPayload(batch), recordBytes);
-    reader.addRecent(location, batch, position);
-    reader.evictRecent(committer.getWrittenPosition());
-    observer.onBatchAppended(location);
+    indexBatch(segment, offset, batch, position);
     return position;
+  }
+
+  @Override
+  public void appendBacklog(Batch batch, Runnable onAppended) {
+    requireValidLength(batch.bytes().size());
+    bulkWriter.add(batch, onAppended);
+  }
+
+  @Override
+  public long getQueuedBacklogBytes() {
+    return bulkWriter.getQueuedBytes();
   }
 
   @Override
@@ -165,6 +169,7 @@ public final class SegmentedLog implements Log {
   @Override
   public void commit() {
     committer.commit();
+    bulkWriter.startWork();
   }
 
   @Override
@@ -175,6 +180,11 @@ public final class SegmentedLog implements Log {
   @Override
   public long getDurablePosition() {
     return committer.getDurablePosition();
+  }
+
+  @Override
+  public long getUnsyncedBytes() {
+    return committer.getUnsyncedBytes();
   }
 
   @Override
@@ -224,6 +234,17 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
+    Runnable read = () -> reader.readBatches(range, maxBytes, callback);
+    long lastSequence =
+        Math.min(range.lastSequence(), range.firstSequence() + PREFETCHED_MESSAGE_COUNT);
+    if (!prefetchLocations(
+        new StreamRange(range.stream(), range.firstSequence(), lastSequence), read)) {
+      read.run();
+    }
+  }
+
+  @Override
   public long getProducerMark(ProducerId producer) {
     return marks.getValue(producer);
   }
@@ -268,14 +289,14 @@ public final class SegmentedLog implements Log {
             || MarkRun.computeFileBytes(marks.getDirtyObsoleteCount()) >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
             // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
-            || ((tail.getSegments().size() > 1
-                    || computeUnwrittenMarkBytes() > getNominalSegmentBytes())
+            || ((tail.hasClosedSegment() || computeUnwrittenMarkBytes() > getNominalSegmentBytes())
                 && getAppendableBytes() < budgetBytes / 4));
   }
 
   @Override
   public void writeCheckpoint(byte[] state, LongConsumer callback) {
     tailDamaged = false;
+    bulkWriter.closeUnusedSegments();
     checkpointer.request(state, callback);
   }
 
@@ -401,15 +422,14 @@ public final class SegmentedLog implements Log {
 
   @Override
   public List<SegmentInfo> listSegments() {
-    Manifest manifest = parts.manifests().get();
-    long replaySegment = manifest.replayStart().segment();
     return Stream.concat(
-            manifest.segments().stream()
-                .filter(summary -> summary.id() < replaySegment)
+            parts.manifests().get().segments().stream()
+                .filter(summary -> tail.findSegment(summary.id()) == null)
                 .map(SegmentInfo::describe),
-            tail.getSegments().stream()
-                .filter(segment -> segment.getId() >= replaySegment)
-                .map(SegmentInfo::describe))
+            tail.getSegments().stream().map(SegmentInfo::describe))
+        .sorted(
+            Comparator.comparingLong(SegmentInfo::journalEnd)
+                .thenComparing(segment -> !FileNames.isBulk(segment.id())))
         .toList();
   }
 
@@ -525,14 +545,37 @@ public final class SegmentedLog implements Log {
   /** Releases the buffers of the cached batches. The log must not be used afterwards. */
   public void close() {
     reader.releaseCaches();
+    bulkWriter.releaseBatches();
   }
 
-  /** Makes the active segment one with space for a payload, and returns the record's size. */
-  private int reserveSpace(int length) {
+  /** Indexes the record at {@code offset}, which is in its file from {@code position} on. */
+  private void indexBatch(OpenSegment segment, int offset, Batch batch, long position) {
+    BatchHeader header = batch.header();
+    BatchLocation location =
+        new BatchLocation(
+            header.stream(),
+            header.firstSequence(),
+            header.computeLastSequence(),
+            segment.getId(),
+            offset + RecordHeader.BYTES,
+            batch.bytes().size(),
+            header.custodians().contains(parts.indexFiles().serverId()));
+    tail.addBatch(segment, location);
+    reader.addRecent(location, batch, position);
+    reader.evictRecent(committer.getWrittenPosition());
+    observer.onBatchAppended(location);
+  }
+
+  private static void requireValidLength(int length) {
     if (length > RecordHeader.MAX_LENGTH) {
       throw new IllegalArgumentException(
           "record length " + length + " exceeds " + RecordHeader.MAX_LENGTH);
     }
+  }
+
+  /** Makes the active segment one with space for a payload, and returns the record's size. */
+  private int reserveSpace(int length) {
+    requireValidLength(length);
     int recordBytes = RecordHeader.computeRecordBytes(length);
     OpenSegment active = tail.getActive();
     if (recordBytes > active.getRemainingBytes()) {
@@ -562,6 +605,7 @@ public final class SegmentedLog implements Log {
         - parts.manifests().getTotals().checkpointedBytes()
         - mergeSpace.getReservedBytes()
         - tail.computeReservedBytes()
+        - bulkWriter.getReservedBytes()
         - computeUnwrittenMarkBytes()
         - checkpointer.computeGrowthBytes()
         - allocator.sumSpareBytes(false)
@@ -639,7 +683,8 @@ public final class SegmentedLog implements Log {
   }
 
   private void onDamagedIndex(long segment) {
-    rewriter.repairIndex(segment);
+    // During a replay it is not yet known which bulk segments the checkpoint has passed.
+    disk.schedule(0, () -> rewriter.repairIndex(segment));
   }
 
   private void onManifestChange(ManifestStore.Change change) {
@@ -649,5 +694,34 @@ public final class SegmentedLog implements Log {
     archivedStreams.removeRuns(change.garbage().keySet());
     change.garbage().forEach(allocator::releaseFile);
     limitFreeFiles();
+  }
+
+  private final class BulkTarget implements BulkWriter.Target {
+    @Override
+    public boolean hasBulkSpace(long extraBytes) {
+      return !isDiskFull()
+          && getBudgetedAppendableBytes() - extraBytes
+              >= MIN_FREE_SEGMENTS_FOR_BULK * getNominalSegmentBytes();
+    }
+
+    @Override
+    public void commitBulkBatches(OpenSegment segment, List<Batch> batches) {
+      int offset = segment.endOffset;
+      for (Batch batch : batches) {
+        indexBatch(segment, offset, batch, 0);
+        offset += RecordHeader.computeRecordBytes(batch.bytes().size());
+      }
+      GroupCommitter.BulkPayload commit =
+          new GroupCommitter.BulkPayload(segment.getId(), offset, offset - segment.endOffset);
+      tail.extendBulkSegment(segment, offset);
+      int recordBytes = reserveSpace(0);
+      committer.append(tail.getActive(), commit, recordBytes);
+      limitFreeFiles();
+    }
+
+    @Override
+    public void appendToMainSegment(Batch batch) {
+      appendBatch(batch);
+    }
   }
 }

@@ -1,12 +1,15 @@
 package io.meridel.core.log;
 
 import io.meridel.core.stream.StreamRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,24 +18,27 @@ final class Tail {
   /** An upper estimate of the index file space for one record, without a journal record's bytes. */
   private static final int INDEX_ENTRY_BYTES = 40;
 
-  private final Deque<OpenSegment> segments = new ArrayDeque<>();
+  /** The main segments, of which the last is active, and then the bulk segments. */
+  private final NavigableMap<Long, OpenSegment> segments = new TreeMap<>();
+
   private final RangeIndex<BatchLocation> batches = new RangeIndex<>();
   private final List<@Nullable JournalRecord> journal = new ArrayList<>();
   private long firstJournalIndex;
-  private long lastCapturedSegment;
+  private @Nullable OpenSegment active;
   private long recordCount;
   private long recordBytes;
   private long indexBytes;
   private long capturedIndexBytes;
 
-  /** The part of a segment that one checkpoint adds to its index. */
+  /** The part of a segment that one checkpoint adds to its index. None follows a final one. */
   record Slice(
       long segment,
       int fileBytes,
       int endOffset,
       long journalStart,
       long journalEnd,
-      SegmentContent content) {}
+      SegmentContent content,
+      boolean isFinal) {}
 
   /** What one checkpoint captures. The last slice is of the active segment. */
   record Capture(List<Slice> slices, long indexBytes) {
@@ -47,11 +53,25 @@ final class Tail {
   }
 
   OpenSegment getActive() {
-    return segments.getLast();
+    return Objects.requireNonNull(active);
+  }
+
+  @Nullable OpenSegment findSegment(long segment) {
+    return segments.get(segment);
+  }
+
+  /** Returns the lowest id from {@code segment} on, or null. */
+  @Nullable Long findSegmentFrom(long segment) {
+    return segments.ceilingKey(segment);
+  }
+
+  /** Returns whether a checkpoint would pass the end of a segment. */
+  boolean hasClosedSegment() {
+    return segments.values().stream().anyMatch(segment -> segment.closed);
   }
 
   Collection<OpenSegment> getSegments() {
-    return segments;
+    return segments.values();
   }
 
   long getJournalEnd() {
@@ -76,8 +96,8 @@ final class Tail {
   /** Returns the space that the segments and their future index entries take from the budget. */
   long computeReservedBytes() {
     long total = indexBytes + capturedIndexBytes;
-    for (OpenSegment segment : segments) {
-      total += segment.capacity;
+    for (OpenSegment segment : segments.values()) {
+      total += segment.capacity - segment.manifestBytes;
     }
     return total;
   }
@@ -85,13 +105,29 @@ final class Tail {
   void addSegment(OpenSegment segment) {
     segment.journalStart = getJournalEnd();
     segment.journalEnd = getJournalEnd();
-    segments.add(segment);
+    segments.put(segment.getId(), segment);
+    if (!FileNames.isBulk(segment.getId())) {
+      if (active != null) {
+        active.closed = true;
+      }
+      active = segment;
+    }
   }
 
-  void addBatch(BatchLocation location) {
+  /**
+   * Extends a bulk segment to the synced {@code endOffset}. It ranks in the order of cleaning like
+   * a main segment that ends now.
+   */
+  void extendBulkSegment(OpenSegment segment, int endOffset) {
+    segment.endOffset = endOffset;
+    segment.syncedOffset = endOffset;
+    addSegment(segment);
+  }
+
+  void addBatch(OpenSegment segment, BatchLocation location) {
     RangeIndex.addBatch(batches, location);
-    getActive().content.batches().add(location);
-    getActive().streams.merge(location.stream(), location.getRange(), StreamRange::extend);
+    segment.content.batches().add(location);
+    segment.streams.merge(location.stream(), location.getRange(), StreamRange::extend);
     countRecord(location.length(), 0);
   }
 
@@ -106,11 +142,8 @@ final class Tail {
   }
 
   boolean isSynced(BatchLocation location) {
-    return segments.stream()
-        .noneMatch(
-            segment ->
-                segment.getId() == location.segment()
-                    && segment.syncedOffset < location.offset() + location.length());
+    OpenSegment segment = segments.get(location.segment());
+    return segment == null || segment.syncedOffset >= location.offset() + location.length();
   }
 
   boolean coversJournal(long index) {
@@ -142,21 +175,15 @@ final class Tail {
   /** Hands the records since the previous capture to a checkpoint. They stay readable here. */
   Capture capture() {
     List<Slice> slices = new ArrayList<>();
-    for (OpenSegment segment : segments) {
-      if (segment.getId() >= lastCapturedSegment) {
-        slices.add(
-            new Slice(
-                segment.getId(),
-                segment.capacity,
-                segment.endOffset,
-                segment.journalStart,
-                segment.journalEnd,
-                segment.content));
-        segment.content = SegmentContent.createEmpty();
+    for (OpenSegment segment : segments.values()) {
+      if (!segment.equals(active)
+          && !segment.capturedWhole
+          && (segment.closed || !segment.content.batches().isEmpty())) {
+        slices.add(takeSlice(segment));
       }
     }
+    slices.add(takeSlice(getActive()));
     Capture capture = new Capture(slices, indexBytes);
-    lastCapturedSegment = getActive().getId();
     capturedIndexBytes += indexBytes;
     recordCount = 0;
     recordBytes = 0;
@@ -167,14 +194,34 @@ final class Tail {
   /** Forgets the records of the oldest capture, which the index files now hold. */
   void remove(Capture capture) {
     Manifest.ReplayStart end = capture.getEnd();
-    segments.removeIf(segment -> segment.getId() < end.segment());
+    Map<Long, Integer> endOffsets = new HashMap<>();
+    for (Slice slice : capture.slices()) {
+      endOffsets.put(slice.segment(), slice.endOffset());
+      if (slice.isFinal()) {
+        segments.remove(slice.segment());
+      } else if (FileNames.isBulk(slice.segment())) {
+        Objects.requireNonNull(segments.get(slice.segment())).manifestBytes = slice.fileBytes();
+      }
+    }
     batches.removeIf(
-        location ->
-            location.segment() < end.segment()
-                || (location.segment() == end.segment() && location.offset() < end.offset()));
+        location -> location.offset() < endOffsets.getOrDefault(location.segment(), 0));
     journal.subList(0, (int) (end.journalIndex() - firstJournalIndex)).clear();
     firstJournalIndex = end.journalIndex();
     capturedIndexBytes -= capture.indexBytes();
+  }
+
+  private static Slice takeSlice(OpenSegment segment) {
+    SegmentContent content = segment.content;
+    segment.content = SegmentContent.createEmpty();
+    segment.capturedWhole = segment.closed;
+    return new Slice(
+        segment.getId(),
+        segment.capacity,
+        segment.endOffset,
+        segment.journalStart,
+        segment.journalEnd,
+        content,
+        segment.closed);
   }
 
   private void countRecord(int length, int copiedBytes) {

@@ -164,7 +164,7 @@ final class StreamWriter {
     int batchCount = 0;
     while (!pending.isEmpty()
         && tracker.getUnacknowledgedBytes() < maxUnacknowledgedBytes
-        && log.getAppendedPosition() - log.getDurablePosition() < MAX_UNSYNCED_BYTES) {
+        && log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
       if (batchCount++ == MAX_BATCHES_PER_CYCLE) {
         context.wakeAt(context.getNow());
         return;

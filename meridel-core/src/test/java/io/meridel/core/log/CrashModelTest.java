@@ -7,7 +7,9 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ProducerId;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -30,6 +32,7 @@ final class CrashModelTest {
   private static final int PRODUCER_COUNT = 300;
 
   private final List<Appended> appended = new ArrayList<>();
+  private final Deque<Batch> queuedBacklog = new ArrayDeque<>();
   private final Set<Long> droppableBatches = new HashSet<>();
   private final Set<Long> droppedBatches = new HashSet<>();
   private final Map<ProducerId, Long> marks = new HashMap<>();
@@ -58,6 +61,10 @@ final class CrashModelTest {
   void keepsEveryDurableRecordThroughCrashes(long seed) {
     fixture = new LogFixture(seed);
     random = fixture.random;
+    // The smaller budget runs out, after which backlog goes to the main segments.
+    long budgetBytes = seed % 4 == 0 ? 1 << 20 : 1 << 26;
+    fixture.config =
+        new LogConfig(7, LogFixture.SERVER_NAME, budgetBytes, LogFixture.SEGMENT_BYTES, 8192, 40);
     fixture.disk.setLatency(10, 10 + random.nextInt(2_000));
     recoverAndVerify();
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -65,6 +72,9 @@ final class CrashModelTest {
     }
     fixture.disk.setCapacity(Long.MAX_VALUE);
     fixture.drainEvents();
+    fixture.drainEvents();
+    assertThat(queuedBacklog).isEmpty();
+    assertThat(fixture.log.getQueuedBacklogBytes()).isZero();
     assertThat(fixture.log.isDiskFull()).isFalse();
     assertThat(fixture.log.getDurablePosition()).isEqualTo(fixture.log.getAppendedPosition());
     crash();
@@ -73,8 +83,10 @@ final class CrashModelTest {
 
   private void runRandomStep() {
     int choice = random.nextInt(200);
-    if (choice < 50) {
+    if (choice < 30) {
       appendBatch();
+    } else if (choice < 50) {
+      appendBacklog();
     } else if (choice < 75) {
       appendJournal();
     } else if (choice < 100) {
@@ -113,6 +125,25 @@ final class CrashModelTest {
   }
 
   private void appendBatch() {
+    Batch batch = createBatch();
+    appended.add(new Appended(batch, null, 0, fixture.log.appendBatch(batch)));
+  }
+
+  /** Some bursts are large enough for parallel writes. */
+  private void appendBacklog() {
+    for (int count = random.nextInt(10) == 0 ? 30 : 1; count > 0; count--) {
+      Batch batch = createBatch();
+      queuedBacklog.add(batch);
+      fixture.log.appendBacklog(
+          batch,
+          () -> {
+            assertThat(queuedBacklog.remove()).isSameAs(batch);
+            appended.add(new Appended(batch, null, 0, fixture.log.getAppendedPosition()));
+          });
+    }
+  }
+
+  private Batch createBatch() {
     // Equal sizes put new record headers over old batches of reused files.
     int bodyBytes =
         switch (random.nextInt(40)) {
@@ -123,7 +154,7 @@ final class CrashModelTest {
     int count = 1 + random.nextInt(3);
     Batch batch = LogFixture.createBatch(1 + random.nextInt(3), nextSequence, count, bodyBytes);
     nextSequence += count;
-    appended.add(new Appended(batch, null, 0, fixture.log.appendBatch(batch)));
+    return batch;
   }
 
   private void appendJournal() {
@@ -232,6 +263,11 @@ final class CrashModelTest {
       }
     }
     lost.clear();
+    for (Batch batch : queuedBacklog) {
+      assertThat(fixture.log.findBatch(batch.header().stream(), batch.header().firstSequence()))
+          .isNull();
+    }
+    queuedBacklog.clear();
     marks.clear();
     marks.putAll(getRecoveredSnapshot().marks());
     verifyCheckpoints();

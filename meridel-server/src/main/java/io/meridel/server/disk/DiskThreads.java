@@ -28,7 +28,12 @@ final class DiskThreads implements AutoCloseable {
     this.nodeThread = nodeThread;
     this.failureHandler = failureHandler;
     for (Disk.Queue queue : Disk.Queue.values()) {
-      int threadCount = queue == Disk.Queue.READ ? READER_COUNT : 1;
+      int threadCount =
+          switch (queue) {
+            case READ -> READER_COUNT;
+            case BACKLOG -> Disk.MAX_BACKLOG_WRITES;
+            default -> 1;
+          };
       String name = "meridel-disk-" + queue.name().toLowerCase(Locale.ROOT);
       ThreadPoolExecutor pool =
           new ThreadPoolExecutor(

@@ -2,6 +2,7 @@ package io.meridel.server.disk;
 
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
+import io.meridel.core.log.DiskReader;
 import io.meridel.wire.SharedBuffer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,12 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A data directory on a local file system, locked against other processes. */
@@ -27,6 +31,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path directory;
   private final FileChannel lockChannel;
   private final Appender appender;
+  private final boolean directBulkIo;
+  private final Deque<Appender> idleBulkAppenders = new ConcurrentLinkedDeque<>();
   private final DiskThreads threads;
   private final Set<FileOutput> outputs = ConcurrentHashMap.newKeySet();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -56,6 +62,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       throw FileOperation.describeFailure("open data directory", directory, e);
     }
     appender = directIo ? new DirectAppender() : new BufferedAppender();
+    directBulkIo = directIo;
     threads = new DiskThreads(nodeThread, failureHandler);
     listFiles().values().forEach(usedBytes::addAndGet);
   }
@@ -81,13 +88,37 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public <T> T readRepeatedly(Function<DiskReader, T> reads) {
+    return new DirectoryReader(directory).readRepeatedly(reads);
+  }
+
+  @Override
   public Output open(String name) {
+    return openOutput(name, appender, outputs::remove);
+  }
+
+  @Override
+  public Output openBulk(String name) {
+    Appender idle = idleBulkAppenders.poll();
+    Appender own =
+        idle != null ? idle : directBulkIo ? new DirectAppender() : new BufferedAppender();
+    return openOutput(
+        name,
+        own,
+        output -> {
+          if (outputs.remove(output)) {
+            idleBulkAppenders.add(own);
+          }
+        });
+  }
+
+  private Output openOutput(String name, Appender fileAppender, Consumer<FileOutput> onClosed) {
     Path path = directory.resolve(name);
     try {
       SpaceCalls.allocate(path, 0, 0);
       FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
       FileOutput output =
-          new FileOutput(path, channel, appender, usedBytes::addAndGet, outputs::remove);
+          new FileOutput(path, channel, fileAppender, usedBytes::addAndGet, onClosed);
       outputs.add(output);
       return output;
     } catch (IOException e) {

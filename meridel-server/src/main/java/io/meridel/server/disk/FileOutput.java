@@ -81,7 +81,6 @@ final class FileOutput implements Disk.Output {
 
   @Override
   public void close() {
-    closeListener.accept(this);
     FileOperation.run(
         "close",
         path,
@@ -91,5 +90,6 @@ final class FileOutput implements Disk.Output {
           }
           channel.close();
         });
+    closeListener.accept(this);
   }
 }

@@ -32,7 +32,7 @@ public final class FrameEncoder {
     this.allocator = allocator;
   }
 
-  /** Passes one or two buffers to {@code output}, which owns them. */
+  /** Passes the buffers of a frame to {@code output}, which owns them. */
   public <T> void encode(Codec<T> codec, T frame, Consumer<ByteBuf> output) {
     List<ByteBuf> buffers = new ArrayList<>(2);
     append(codec, frame, buffers);
@@ -46,19 +46,21 @@ public final class FrameEncoder {
   <T> int append(Codec<T> codec, T frame, List<ByteBuf> buffers) {
     writer.clear();
     codec.write(writer, frame);
-    SharedBuffer attachment = writer.getAttachment();
-    int attachmentBytes = attachment == null ? 0 : attachment.size();
+    int attachmentBytes = writer.sumAttachmentBytes();
     int length = writer.size() + attachmentBytes;
-    boolean copied = attachmentBytes <= MAX_COPIED_ATTACHMENT_BYTES;
+    boolean copied =
+        attachmentBytes <= (long) MAX_COPIED_ATTACHMENT_BYTES * writer.getAttachments().size();
     int headBytes = Integer.BYTES + (copied ? length : writer.size());
     if (buffers.isEmpty() || buffers.getLast().writableBytes() < headBytes) {
       buffers.add(allocator.directBuffer(Math.max(headBytes, minBufferBytes)));
     }
     ByteBuf head = buffers.getLast().writeInt(length).writeBytes(writer.getView());
-    if (attachment != null && copied) {
-      head.writeBytes(attachment.getView());
-    } else if (attachment != null) {
-      buffers.add(NettyBuffer.retainAsByteBuf(attachment));
+    for (SharedBuffer attachment : writer.getAttachments()) {
+      if (copied) {
+        head.writeBytes(attachment.getView());
+      } else {
+        buffers.add(NettyBuffer.retainAsByteBuf(attachment));
+      }
     }
     return Integer.BYTES + length;
   }

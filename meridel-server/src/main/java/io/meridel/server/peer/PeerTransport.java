@@ -11,7 +11,6 @@ import io.meridel.server.security.Tls;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
-import io.meridel.wire.peer.ReplicationFrame;
 import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -80,7 +79,7 @@ public final class PeerTransport implements Network {
     Peer peer = getPeer(destination);
     peer.setInfo(destination);
     Route route =
-        lane != Lane.CONTROL && frame instanceof ReplicationFrame.Transfer
+        lane != Lane.CONTROL && frame instanceof PeerFrame.Unordered
             ? peer.selectRoute(
                 lane,
                 destination.site().equals(context.self().site())

@@ -7,7 +7,6 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireWriter;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -184,16 +183,10 @@ final class Transport implements Network {
   private byte[] encode(PeerFrame frame) {
     writer.clear();
     PeerFrame.CODEC.write(writer, frame);
-    SharedBuffer attachment = writer.getAttachment();
     Environment.require(
-        (attachment == null) == (frame.getAttachment() == null),
-        () -> frame.getClass() + " does not report its attachment, so a queue would not retain it");
-    return attachment == null
-        ? writer.toByteArray()
-        : ByteBuffer.allocate(writer.size() + attachment.size())
-            .put(writer.getView())
-            .put(attachment.getView())
-            .array();
+        writer.getAttachments().isEmpty() == (frame.getAttachment() == null),
+        () -> frame.getClass() + " does not report its attachment, by which tests select frames");
+    return writer.joinWithAttachments();
   }
 
   /** Formats a frame with its 63-bit ids in hexadecimal, as frontiers and statuses show them. */

@@ -133,15 +133,10 @@ class BadInputTest {
   static void send(Socket socket, ClientFrame frame) throws IOException {
     WireWriter writer = new WireWriter();
     ClientFrame.CODEC.write(writer, frame);
-    byte[] attachment =
-        new byte[writer.getAttachment() == null ? 0 : writer.getAttachment().size()];
-    if (attachment.length > 0) {
-      writer.getAttachment().getView().get(attachment);
-    }
+    byte[] bytes = writer.joinWithAttachments();
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    output.writeInt(writer.size() + attachment.length);
-    output.write(writer.toByteArray());
-    output.write(attachment);
+    output.writeInt(bytes.length);
+    output.write(bytes);
   }
 
   static ServerFrame receive(Socket socket) throws IOException {

@@ -20,7 +20,10 @@ public sealed interface PeerFrame
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);
 
-  /** Returns the bytes that follow the encoded fields, which a queue must retain, or null. */
+  /** A frame that needs no order, so that the transport may choose any connection of its lane. */
+  interface Unordered {}
+
+  /** Returns the bytes that follow the encoded fields, or the first of several parts, or null. */
   default @Nullable SharedBuffer getAttachment() {
     return null;
   }

@@ -32,7 +32,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
    */
   @Tag(1)
   record Transfer(long requestId, boolean backlog, Batch batch)
-      implements ReplicationFrame, RequestFrame {
+      implements ReplicationFrame, RequestFrame, Unordered {
     @Override
     public long stream() {
       return batch.header().stream();

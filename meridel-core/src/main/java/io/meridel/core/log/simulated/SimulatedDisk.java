@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -252,7 +254,12 @@ public final class SimulatedDisk implements Disk {
       nextReadDelayMicros = 0;
       return;
     }
-    TaskQueue tasks = queues.get(List.of(Queue.values()).indexOf(queue));
+    TaskQueue tasks =
+        queue == Queue.BACKLOG
+            ? Collections.min(
+                queues.subList(Queue.values().length, queues.size()),
+                Comparator.comparingInt(other -> other.pending.size()))
+            : queues.get(List.of(Queue.values()).indexOf(queue));
     tasks.pending.add(
         () -> {
           T result = task.get();
@@ -279,7 +286,7 @@ public final class SimulatedDisk implements Disk {
 
   private void resetQueues() {
     queues.clear();
-    for (int index = 0; index < Queue.values().length; index++) {
+    for (int index = 0; index < Queue.values().length + MAX_BACKLOG_WRITES; index++) {
       queues.add(new TaskQueue());
     }
   }

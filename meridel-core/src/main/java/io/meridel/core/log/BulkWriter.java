@@ -1,0 +1,330 @@
+package io.meridel.core.log;
+
+import io.meridel.wire.Batch;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes backlog to bulk segments, several at a time, so that no commit of the main segments waits
+ * for it.
+ *
+ * <p>Invariant: a batch enters the log only after its bulk segment is synced, through a commit
+ * record in the active main segment. So the log is still durable in append order, a bulk segment
+ * has no torn tail below its committed offset, and what lies above that offset is ignored.
+ *
+ * <p>An open segment cannot be freed. While space is short the segments are therefore closed, and
+ * backlog goes to the main segments.
+ */
+final class BulkWriter {
+  private static final int MAX_WRITE_BYTES = 8 << 20;
+
+  /** A write starts beside another only with this part of the largest size. */
+  private static final int MIN_PARALLEL_WRITE_DIVISOR = 4;
+
+  /** A new file grows in this many steps. One that takes all has the size for reuse. */
+  private static final int GROWTH_STEP_COUNT = 32;
+
+  private final LogParts parts;
+  private final SegmentAllocator allocator;
+  private final Target target;
+  private final Deque<Pending> queue = new ArrayDeque<>();
+  private final Deque<Write> writes = new ArrayDeque<>();
+
+  /** The open segments with no write in progress. They take turns, and so fill evenly. */
+  private final Deque<OpenSegment> idleSegments = new ArrayDeque<>();
+
+  private long unassignedBytes;
+  private long queuedBytes;
+
+  /** The capacity that the writes in progress add to the log, beyond their records. */
+  private long extraCapacityBytes;
+
+  /** 0 until bulk segments may be written. */
+  private long nextSegment;
+
+  /** The log that takes the batches. */
+  interface Target {
+    /** Returns whether the log has the space for open bulk segments and {@code extraBytes}. */
+    boolean hasBulkSpace(long extraBytes);
+
+    /** Adds the synced {@code batches}, which follow the end of {@code segment}. */
+    void commitBulkBatches(OpenSegment segment, List<Batch> batches);
+
+    void appendToMainSegment(Batch batch);
+  }
+
+  private record Pending(Batch batch, Runnable onAppended) {}
+
+  /** Consecutive batches of the queue. Without a segment they go to the main segments. */
+  private static final class Write {
+    final List<Pending> pending = new ArrayList<>();
+    @Nullable OpenSegment segment;
+    int recordBytes;
+    long extraCapacityBytes;
+    int capacity;
+    boolean finished;
+
+    List<Batch> listBatches() {
+      return pending.stream().map(Pending::batch).toList();
+    }
+  }
+
+  BulkWriter(LogParts parts, SegmentAllocator allocator, Target target) {
+    this.parts = parts;
+    this.allocator = allocator;
+    this.target = target;
+  }
+
+  /** Permits bulk segments, with ids above those that the recovered log has. */
+  void enable() {
+    nextSegment = FileNames.FIRST_BULK_SEGMENT;
+    for (SegmentSummary summary : parts.manifests().get().segments()) {
+      nextSegment = Math.max(nextSegment, summary.id() + 1);
+    }
+    for (OpenSegment segment : parts.tail().getSegments()) {
+      nextSegment = Math.max(nextSegment, segment.getId() + 1);
+    }
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Returns the space for what is not in the log yet. */
+  long getReservedBytes() {
+    return queuedBytes + extraCapacityBytes;
+  }
+
+  void add(Batch batch, Runnable onAppended) {
+    batch.bytes().retain();
+    queue.add(new Pending(batch, onAppended));
+    unassignedBytes += computeRecordBytes(batch);
+    queuedBytes += computeRecordBytes(batch);
+  }
+
+  /** Starts whatever writes can start now. */
+  void startWork() {
+    if (queue.isEmpty() && idleSegments.isEmpty()) {
+      return;
+    }
+    boolean usesBulkSegments = nextSegment != 0 && target.hasBulkSpace(0);
+    while (!usesBulkSegments && !idleSegments.isEmpty()) {
+      closeSegment(idleSegments.remove());
+    }
+    int maxWriteBytes = Math.min(MAX_WRITE_BYTES, allocator.getSegmentBytes());
+    while (!queue.isEmpty()
+        && (writes.isEmpty()
+            || (writes.size() < Disk.MAX_BACKLOG_WRITES
+                && unassignedBytes >= maxWriteBytes / MIN_PARALLEL_WRITE_DIVISOR))) {
+      if (usesBulkSegments) {
+        startBulkWrite(maxWriteBytes);
+      } else {
+        Write write = takeBatches(maxWriteBytes);
+        parts.disk().schedule(0, () -> finishWrite(write));
+      }
+    }
+  }
+
+  /** Closes the segments that have had no write since the previous checkpoint. */
+  void closeUnusedSegments() {
+    for (OpenSegment segment : List.copyOf(idleSegments)) {
+      if (segment.content.batches().isEmpty()) {
+        idleSegments.remove(segment);
+        closeSegment(segment);
+      }
+    }
+  }
+
+  /** Releases the buffers of the queued batches. */
+  void releaseBatches() {
+    writes.forEach(write -> queue.addAll(write.pending));
+    queue.forEach(pending -> pending.batch().bytes().release());
+    queue.clear();
+    writes.clear();
+  }
+
+  private void startBulkWrite(int maxWriteBytes) {
+    int segmentBytes = allocator.getSegmentBytes();
+    int firstBytes = computeRecordBytes(queue.element().batch());
+    while (!idleSegments.isEmpty()
+        && firstBytes > segmentBytes - idleSegments.element().endOffset) {
+      closeSegment(idleSegments.remove());
+    }
+    String freeFile =
+        idleSegments.isEmpty() && target.hasBulkSpace(segmentBytes)
+            ? allocator.takeFreeFile()
+            : null;
+    OpenSegment segment =
+        idleSegments.isEmpty()
+            ? new OpenSegment(SegmentFile.of(parts.getBlocks().diskId(), nextSegment++, 0), 0)
+            : idleSegments.remove();
+    Write write = takeBatches(Math.min(maxWriteBytes, segmentBytes - segment.endOffset));
+    write.segment = segment;
+    int allocatedBytes = freeFile == null ? segment.capacity : segmentBytes;
+    write.capacity =
+        Math.max(
+            allocatedBytes, computeCapacity(segment.endOffset + write.recordBytes, segmentBytes));
+    write.extraCapacityBytes = Math.max(0, write.capacity - segment.capacity - write.recordBytes);
+    extraCapacityBytes += write.extraCapacityBytes;
+    // The file system must keep space for a main segment, and for a checkpoint or a compaction.
+    long requiredFreeBytes =
+        write.capacity > allocatedBytes ? write.capacity - allocatedBytes + 3L * segmentBytes : 0;
+    WriteTask task =
+        new WriteTask(
+            segment.file,
+            segment.output,
+            freeFile,
+            segment.endOffset,
+            write.capacity,
+            requiredFreeBytes,
+            write.listBatches());
+    parts
+        .disk()
+        .submit(
+            Disk.Queue.BACKLOG,
+            () -> BackgroundTasks.runUnlessFull(() -> task.run(parts.disk())),
+            output -> finishBulkWrite(write, segment, output));
+  }
+
+  private void finishBulkWrite(Write write, OpenSegment segment, Optional<Disk.Output> output) {
+    if (output.isPresent()) {
+      segment.output = output.get();
+    } else {
+      write.segment = null;
+      closeSegment(segment);
+    }
+    finishWrite(write);
+  }
+
+  /** Takes at least one batch. */
+  private Write takeBatches(int maxBytes) {
+    Write write = new Write();
+    do {
+      write.recordBytes += computeRecordBytes(queue.element().batch());
+      write.pending.add(queue.remove());
+    } while (!queue.isEmpty()
+        && write.recordBytes + computeRecordBytes(queue.element().batch()) <= maxBytes);
+    unassignedBytes -= write.recordBytes;
+    writes.add(write);
+    return write;
+  }
+
+  private void finishWrite(Write finished) {
+    finished.finished = true;
+    while (!writes.isEmpty() && writes.element().finished) {
+      Write write = writes.remove();
+      queuedBytes -= write.recordBytes;
+      extraCapacityBytes -= write.extraCapacityBytes;
+      OpenSegment segment = write.segment;
+      if (segment == null) {
+        write.listBatches().forEach(target::appendToMainSegment);
+      } else {
+        segment.capacity = write.capacity;
+        target.commitBulkBatches(segment, write.listBatches());
+        idleSegments.add(segment);
+      }
+      for (Pending pending : write.pending) {
+        pending.onAppended().run();
+        pending.batch().bytes().release();
+      }
+    }
+    startWork();
+  }
+
+  private void closeSegment(OpenSegment segment) {
+    segment.closed = true;
+    Disk.Output output = segment.output;
+    if (output != null) {
+      parts.disk().execute(Disk.Queue.BACKLOG, output::close, () -> {});
+    }
+  }
+
+  private static int computeCapacity(int endOffset, int segmentBytes) {
+    int stepBytes = roundUp(segmentBytes / GROWTH_STEP_COUNT, OpenSegment.BLOCK_BYTES);
+    return endOffset > segmentBytes
+        ? roundUp(endOffset, OpenSegment.BLOCK_BYTES)
+        : Math.min(segmentBytes, roundUp(endOffset, stepBytes));
+  }
+
+  private static int roundUp(int value, int multiple) {
+    return Math.ceilDiv(value, multiple) * multiple;
+  }
+
+  private static int computeRecordBytes(Batch batch) {
+    return RecordHeader.computeRecordBytes(batch.bytes().size());
+  }
+
+  /**
+   * The blocking part of one write.
+   *
+   * @param existing null if the write creates the segment, from {@code freeFile} if that is given
+   */
+  private record WriteTask(
+      SegmentFile file,
+      Disk.@Nullable Output existing,
+      @Nullable String freeFile,
+      int startOffset,
+      int capacity,
+      long requiredFreeBytes,
+      List<Batch> batches) {
+    /** Returns the synced file. After {@link DiskFullException} the segment is as it was. */
+    Disk.Output run(Disk disk) {
+      if (requiredFreeBytes > 0 && disk.getFreeBytes() < requiredFreeBytes) {
+        discardNewFile(disk);
+        throw new DiskFullException(disk.getLocation(), requiredFreeBytes);
+      }
+      Disk.Output output = existing == null ? createFile(disk) : existing;
+      output.allocate(capacity);
+      List<ByteBuffer> buffers = new ArrayList<>(3 * batches.size() + 1);
+      if (existing == null) {
+        buffers.add(RecordHeader.createOpen(0).encode(file, 0));
+      }
+      int offset = startOffset;
+      for (Batch batch : batches) {
+        RecordHeader header = RecordHeader.createBatch(batch, startOffset, 0);
+        buffers.add(header.encode(file, offset));
+        buffers.add(batch.bytes().getView());
+        buffers.add(header.getPadding());
+        offset += computeRecordBytes(batch);
+      }
+      output.append(existing == null ? 0 : startOffset, buffers);
+      output.sync();
+      if (existing == null) {
+        disk.syncDirectory();
+      }
+      return output;
+    }
+
+    private Disk.Output createFile(Disk disk) {
+      Disk.Output output = null;
+      try {
+        if (freeFile != null) {
+          disk.rename(freeFile, file.name());
+        }
+        output = disk.openBulk(file.name());
+        output.allocate(capacity);
+        return output;
+      } catch (DiskFullException e) {
+        if (output != null) {
+          output.close();
+        }
+        discardNewFile(disk);
+        throw e;
+      }
+    }
+
+    private void discardNewFile(Disk disk) {
+      if (existing == null) {
+        disk.delete(file.name());
+      }
+      if (freeFile != null) {
+        disk.delete(freeFile);
+      }
+    }
+  }
+}
