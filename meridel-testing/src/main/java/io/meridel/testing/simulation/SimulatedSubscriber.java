@@ -46,6 +46,7 @@ public final class SimulatedSubscriber {
   private long busyUntilMicros;
   private long readAheadMicros;
   private int trimCount;
+  private boolean paused;
 
   /**
    * One message as it arrived.
@@ -96,6 +97,12 @@ public final class SimulatedSubscriber {
   /** Limits the speed at which the app consumes, which it applies between batches. */
   public void setMessagesPerSecond(long rate) {
     microsPerMessage = EventQueue.SECOND / rate;
+  }
+
+  /** Stops reading, with the connection open, until the result is run. */
+  public Runnable pause() {
+    paused = true;
+    return () -> paused = false;
   }
 
   /** Lets the app queue {@code micros} of its work, as a client's credit window does. */
@@ -210,7 +217,8 @@ public final class SimulatedSubscriber {
     private void pollEvents() {
       polling = true;
       while (subscription != null && !closed && !waiting) {
-        long waitMicros = busyUntilMicros - readAheadMicros - environment.getNowMicros();
+        long waitMicros =
+            paused ? RETRY_MICROS : busyUntilMicros - readAheadMicros - environment.getNowMicros();
         if (waitMicros > 0) {
           resumeAfter(waitMicros, () -> waiting = false);
           break;
