@@ -105,4 +105,4 @@ then followed that copy, and skipped what the old one had acknowledged. These op
 A client that fails over with a cursor may create a copy at a server that is catching up. That server would then deliver older tombstones and older cursors of the name, and apply them
 to the new copy. So such a copy gets its generation only when the server is ready, and follows no record until then.
 
-0.3.0 replaced the logical clock and the late generation: see [client-1](client-1-old-acknowledgements.md) and [environment-7](environment-7-fast-clock-deletion.md).
+0.3.0 replaced the logical clock and the late generation: see [client-1](bugs/client-1-old-acknowledgements.md) and [environment-7](bugs/environment-7-fast-clock-deletion.md).

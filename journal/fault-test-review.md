@@ -481,12 +481,12 @@ A second model, which had written none of the changes either, then restored what
 
 | Test | What it had lost | State |
 |---|---|---|
-| `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` | Its load starts only after the stall timeout, so its subscriber is never [protected](K7-reading-subscriber-trimmed.md). | `subscriberThatHasJustStalledBlocksNoSend` has no such wait, on three and five servers. It is an expected failure of K7. |
+| `RetentionScenarioTest.stalledSubscriberIsCutOffAndBlocksNoSend` | Its load starts only after the stall timeout, so its subscriber is never [protected](bugs/K7-reading-subscriber-trimmed.md). | `subscriberThatHasJustStalledBlocksNoSend` has no such wait, on three and five servers. It is an expected failure of K7. |
 | `ReclaimScenarioTest.slowReadDuringSeveralTurnoversTrimsNoSubscriber` | The check of P6 | `slowReadDelaysNoMessageToOtherServers` is the old form, and two more. It is an expected failure of K7. |
 | `HistoryScenarioTest.slowSubscriberMakesItsServerRefuseAndDelaysNoOtherServer` | Three servers, the full rate, and the latency at the subscriber's server | `slowSubscriberDelaysNoOtherAtItsServer` is the old form. It is an expected failure of K7. |
 | `MixedFullLogTest` | It would have accepted a restart that forgets pinned bytes. | The refill after the restart may take only the 4 MiB by which sends resume below the limit. |
 | `SpillScenarioTest`, `DurableApp` | A refused attachment was only recorded. | Every refusal fails the test, but for the redirection that `missingSpillFileIsAnError` requires. |
-| `DurableBacklogTest`, for [client-12](client-12-limit-on-full-server.md) and [client-8](client-8-full-server-locks-out.md) | Four servers for three, and a further 90 s for the limit | Both run on three servers and on four. Both copies must end within the 30 s. |
+| `DurableBacklogTest`, for [client-12](bugs/client-12-limit-on-full-server.md) and [client-8](bugs/client-8-full-server-locks-out.md) | Four servers for three, and a further 90 s for the limit | Both run on three servers and on four. Both copies must end within the 30 s. |
 | `TrimmingRule`, `SubscriptionChecker` | Any two wipes excused a trimmed durable subscription. | Both must follow its oldest unread message. The rule of 0.2.0 accepted one wipe of its server at any time, or for a detached subscription any fault there. Every other removed line was an exemption. The record does not say which servers had the copies, so wipes of two others still excuse it. |
 | `CustodyScenarioTest.replacementWaitsUntilNoBytesAreUnderReplicated` | It replaces a running server, and the absent one returns. | The old request is rightly refused, since a wiped and an absent disk can be a message's two copies. `forcedReplacementOfTheAbsentServerRestoresTheCustodyOfAWipedOne` makes it with `--force`, and requires two custodians without that return. |
 | `CustodyScenarioTest.wipedServerReleasesBatchThatItsSubstituteKeeps` | It limited the pinned bytes only at the wiped server. | The old form assumed one message, and its set-up now publishes 45. Each server must pin exactly the messages that it acknowledged. |
@@ -495,7 +495,7 @@ A second model, which had written none of the changes either, then restored what
 | `DurableMergeScenarioTest` | Ten servers for four, and no checked subscribers | All have the subscribers. Only a case that turns the logs over has ten servers. |
 | `SimulatedDurable` | It accepted `UNAVAILABLE` from any server that had ever lost data. | Only a server that is not ready may refuse. 60 seeds of `--full-logs` and 100 of `--operations` pass. |
 | `CheckpointGrowthScenarioTest`, the burst of 400 subscriptions | It passed if all were refused. | The first 40 must be attached, as in the burst of 40. |
-| The same class, the expected failure of [K19](K19-checkpoint-exceeds-budget.md) | It failed before the burst, since the oracle ignored a raised budget. | The oracle uses each server's budget, and the failure must name a server with the small one. |
+| The same class, the expected failure of [K19](bugs/K19-checkpoint-exceeds-budget.md) | It failed before the burst, since the oracle ignored a raised budget. | The oracle uses each server's budget, and the failure must name a server with the small one. |
 
 ### Suspected, and not weaker
 
@@ -504,7 +504,7 @@ A second model, which had written none of the changes either, then restored what
 | `RetentionOracle` exempts an added server from messages that all others had synced | Those may have been stable and freed. Without the exemption, only five cases of `DiskRemovalScenarioTest` fail, which 0.2.0 did not have. |
 | `MaintenanceTest.durableSubscriptionSurvivesRestartsAndMovesBetweenServers` no longer compares two whole lists | A copy that only follows another does not publish its cursor, so the lists need not agree. In 0.2.0 they had one entry. That entry must still be equal, and the second copy must have its cursor too. |
 | `FakeSessionEnvironment` | It lost only methods that its interface lost. It delivers each record at once as before, unless a test intercepts them. |
-| The tests of [time-3](time-3-unrelated-lag-paces-merge.md)'s second fix and of the [launcher's option](limits-1-stalled-subscribers-exhaust-memory.md) | Each fails when its fix is undone. The second checks only the option, and not that the server survives. |
+| The tests of [time-3](bugs/time-3-unrelated-lag-paces-merge.md)'s second fix and of the [launcher's option](bugs/limits-1-stalled-subscribers-exhaust-memory.md) | Each fails when its fix is undone. The second checks only the option, and not that the server survives. |
 
 ### As strict, or stricter
 
@@ -513,8 +513,8 @@ These verdicts are the first reviewer's. "Passes" is a single run against commit
 | Test | Verdict | Reason, and the old form |
 |---|---|---|
 | `HistoryScenarioTest.pauseIsSafeUntilStallTimeout*` | Stricter | It requires 29 s of protection, and then the trim. |
-| `DurableBacklogTest`, for [storage-8](storage-8-history-given-up-after-one-read.md) | As strict | It retires the second copy, has the same fault and 25 s, and also checks order and content. |
-| `CrossSiteFailoverTest`, for [ordering-8](ordering-8-failover-overtakes-cause.md) | As strict | A client now transmits nothing without a reply, so both patterns of loss run. It also passes with the script's default failover timeout in place of 3 s. |
+| `DurableBacklogTest`, for [storage-8](bugs/storage-8-history-given-up-after-one-read.md) | As strict | It retires the second copy, has the same fault and 25 s, and also checks order and content. |
+| `CrossSiteFailoverTest`, for [ordering-8](bugs/ordering-8-failover-overtakes-cause.md) | As strict | A client now transmits nothing without a reply, so both patterns of loss run. It also passes with the script's default failover timeout in place of 3 s. |
 | `RetainedModel` | As strict, less independent | The state is compared exactly. But the rule for implied gaps repeats the server's and trusts its flag, so both can remove too much. |
 | `OverloadRun`, `FloodPublisher` | As strict | They set the timeout that was the default. Neither runs the new default. |
 | `SimulatedClient`, `PublishSession`, `CopyOracle` | As strict | They follow the client library, and add checks. Only half of the named producers still restart without a token. |
@@ -528,13 +528,13 @@ The second model read every later change to an existing test, oracle or checker.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| The expected failure of [backlogfix-1](backlogfix-1-concurrent-starts.md) | Weaker, and restored | A test that requires a gap event had replaced it, but the message is still not delivered. Both now exist. |
+| The expected failure of [backlogfix-1](bugs/backlogfix-1-concurrent-starts.md) | Weaker, and restored | A test that requires a gap event had replaced it, but the message is still not delivered. Both now exist. |
 | `RetainedResendTest` | Weaker, and restored | It restored the receipts only of a connection's last write. It again covers a crash too. |
 | `SlowReaderTest.persistentSessionThatOtherServersOutrunMissesNothing` | Stricter for loss, and weaker for sends | It passes at QoS 0 and 1, through a pause beyond the stall timeout. Sends may now be refused until the reader speeds up, which is K7's open cost. QoS 2 is an expected failure. |
-| `CopyOracle`, `SimulatedClient` | Stricter | Any added server exempted a run's later messages from the check across sites. Now only a cause is exempt whose second copies are all outside the answering roster, which is [causal-2](causal-2-peer-answers-for-failed-server.md). |
+| `CopyOracle`, `SimulatedClient` | Stricter | Any added server exempted a run's later messages from the check across sites. Now only a cause is exempt whose second copies are all outside the answering roster, which is [causal-2](bugs/causal-2-peer-answers-for-failed-server.md). |
 | `DurableRunbookScenarioTest`, `NamedProducerScenarioTest`, `QosOrderTest`, `DurableMergeScenarioTest` | Stricter | Expected failures now pass with the same or more assertions. K12's remainder has a new one. |
 | The expected failure of K19 | As strict | It has 800 subscriptions in place of 400, and requires the same excess at the same servers. |
-| `QosOrderTest`, three cases of clean sessions | Removed with their fix | They tested an attempt that was [undone](orderfix-2-reused-packet-id-deletion-leaves-hold.md). The bug keeps its expected failure, and two new cases show the attempt's faults. |
+| `QosOrderTest`, three cases of clean sessions | Removed with their fix | They tested an attempt that was [undone](bugs/orderfix-2-reused-packet-id-deletion-leaves-hold.md). The bug keeps its expected failure, and two new cases show the attempt's faults. |
 | `ClientSessionScenarioTest` | As strict | The same two connections are refused, with a reason that names a server. |
 | `NativeProtocolTest.pongWaitsForTheNodeThread` | As strict | Its set-up had a race. The assertions are unchanged. |
 | `AbsentSessionTest`, `UserChangesTest`, `ComponentBarrierScenarioTest`, `RetainedScenarioTest`, `RetentionScenarioTest`, `DurableFailureScenarioTest`, `MqttPublishTest`, `ResendScenarioTest`, `SpillScenarioTest`, `DurableApp`, `SimulatedDurable` | As strict | They follow interfaces, or share a set-up with new cases. |

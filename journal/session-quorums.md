@@ -33,7 +33,7 @@ Medians in ms of one client on two sites of three, 30 ms apart. Each column is o
 | PUBLISH to PUBCOMP | 18.3 | 18.2 |
 | A delivery with Receive Maximum 1, at QoS 1 and QoS 2 | 0.6, 11.7 | 2.4, 13.9 |
 
-That was before a backlog shared one confirmation, and before [mqttfix-4](mqttfix-4-messages-before-reconnect.md) added a write to a resuming CONNECT.
+That was before a backlog shared one confirmation, and before [mqttfix-4](bugs/mqttfix-4-messages-before-reconnect.md) added a write to a resuming CONNECT.
 
 `bin/benchmark clients --system sessions --apps 200 --rate 2000 --warm-up 10s --duration 15s` on those cores, one run each, had a p50 and
 p99 of 19 and 102 ms in 0.2.0, and of 56 and 171 ms with all changes of this version. Server CPU time was 1,224 and 1,271 µs a message. While
@@ -58,4 +58,4 @@ environment-2, on one overloaded core, failed since one round's read of the log 
 Ten sessions that move under random faults had no duplicate, misorder or lost session. At 15 messages a second each, every run left some
 session behind 60 s after the load: with a small Receive Maximum a session takes 50 to 120 messages a second. With one seed that was
 3 sessions, and all 10 in 0.2.0. At 4 a second, four of five seeds passed and one left 49 messages; repeated, it had all after 40 s.
-[history-1](history-1-alternating-qos.md) has the cause and its fix.
+[history-1](bugs/history-1-alternating-qos.md) has the cause and its fix.

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /**
  * Reads a list of hosts: one {@code ADDRESS} or {@code ADDRESS SITE} a line, with {@code #}
- * comments.
+ * comments. An IPv6 address may be in brackets.
  */
 final class HostList {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -35,6 +35,7 @@ final class HostList {
         continue;
       }
       String[] fields = line.split("\\s+", -1);
+      fields[0] = fields[0].replaceFirst("^\\[(.*:.*)]$", "$1");
       if (fields.length > 2
           || !fields[0].matches("[\\w.-]+|[0-9A-Fa-f.]*:[0-9A-Fa-f.]*:[0-9A-Fa-f:.]*")) {
         throw new CommandException(

@@ -39,6 +39,9 @@ class HostsTest {
     assertThat(HostList.parseHosts("\uFEFFa # first\r\n\r\n b\r\nc\r\n::1 north\r\n", 2))
         .isEqualTo(
             Map.of("site1", List.of("a", "b"), "site2", List.of("c"), "north", List.of("::1")));
+    assertThat(HostList.parseHosts("[fd00::1] north", 1))
+        .isEqualTo(Map.of("north", List.of("fd00::1")));
+    assertThatThrownBy(() -> HostList.parseHosts("[fd00::1]:22", 1)).hasMessageContaining("port");
     assertThatThrownBy(() -> HostList.parseHosts("a\nb:22", 1)).hasMessageContaining("line 2");
     assertThatThrownBy(() -> HostList.parseHosts("a\na", 1)).hasMessageContaining("repeats a");
     assertThatThrownBy(() -> HostList.parseHosts("ADDRESS SITE\na north", 1))

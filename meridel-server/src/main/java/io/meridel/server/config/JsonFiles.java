@@ -177,7 +177,7 @@ public final class JsonFiles {
 
   private static String describeType(Class<?> type) {
     return switch (type.getSimpleName()) {
-      case "int" -> "an integer";
+      case "int", "Integer" -> "an integer";
       case "boolean", "Boolean" -> "true or false";
       case "String" -> "a string";
       case "ByteSize" -> "a size with a unit, such as \"256MiB\",";

@@ -16,7 +16,7 @@ A moving subscriber may be trimmed only if the rule permits it at some server: i
 its oldest unread message was sent. A durable subscription may be trimmed only if two servers were wiped since then. The record does not say whether those had its copies. The share of `P6` counts the deliveries
 within the sender's component.
 
-The 10 s after each fault stay exempt, for its own servers and links only. [Verification](../docs/verification.md) lists the other exemptions.
+The 10 s after each fault stay exempt, for its own servers and links only. [Verification](../../docs/verification.md) lists the other exemptions.
 
 ## Tests
 

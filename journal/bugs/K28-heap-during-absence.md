@@ -6,7 +6,7 @@ Recorded by the developers. In the simulator, 8 minutes with a restart each seco
 
 ## Cause
 
-Nothing becomes stable, so no stream leaves memory. [The options](long-absence.md) are recorded.
+Nothing becomes stable, so no stream leaves memory. [The options](../long-absence.md) are recorded.
 
 ## State
 

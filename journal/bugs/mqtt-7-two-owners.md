@@ -6,8 +6,8 @@
 
 **Cause.** The taker inferred from its own sequence of views that the owner had left alone, and the owner inferred from another sequence that it could not have been replaced.
 
-**Fix.** [Session quorums](session-quorums.md): a takeover needs every witness, and the pair has one.
+**Fix.** [Session quorums](../session-quorums.md): a takeover needs every witness, and the pair has one.
 
-**Cost.** See [session quorums](session-quorums.md#cost).
+**Cost.** See [session quorums](../session-quorums.md#cost).
 
 **Test.** `SessionQuorumScenarioTest.pairThatSeemsToLeaveInTwoStepsKeepsItsSession` and `RandomSessionTest`. The reproduction on real processes passes.

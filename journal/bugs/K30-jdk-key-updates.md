@@ -10,6 +10,6 @@
 
 The server cannot renew its key before that limit, since netty-tcnative does not export `SSL_key_update`. The JDK's TLS for all clients would cost each the time below, and would send the same requests to those on BoringSSL.
 
-**Cost.** For those clients, TLS takes over four times the CPU time, by the figures in [tls.md](tls.md). We did not measure it for MQTT.
+**Cost.** For those clients, TLS takes over four times the CPU time, by the figures in [tls.md](../tls.md). We did not measure it for MQTT.
 
 **Test.** `TlsKeyTest.mqttConnectionSurvivesRepeatedKeyUpdates` fails without the fix. With the client's limit at 16 MiB, a subscriber at QoS 0 received 150 MB; without the fix its connection broke (one run each).

@@ -6,8 +6,8 @@
 
 **Cause.** A write was fenced only if the server noticed its own pause, from a gap in its clock.
 
-**Fix.** [Session quorums](session-quorums.md) use no clock: the witness's answer contains the later claim.
+**Fix.** [Session quorums](../session-quorums.md) use no clock: the witness's answer contains the later claim.
 
-**Cost.** See [session quorums](session-quorums.md#cost).
+**Cost.** See [session quorums](../session-quorums.md#cost).
 
 **Test.** `RandomSessionTest`, whose old connections keep writing, and its run with the rule switched off. The simulator cannot stop one server's monotonic clock; the reproduction on real processes does, and passes with 0 of 35.

@@ -14,7 +14,7 @@ K32 to K37 were recorded by the developers, and K43 and K44 were found by indepe
 | K32 | A slow subscriber paces the merge for all | Open. A server has one order of delivery, so either that subscriber's local messages or everybody's remote ones are late. [liveness-5](liveness-5-merge-overruns-subscriber.md) keeps the local ones prompt. |
 | K35 | In a trace of `fault-runs held`, the grant covered all that had arrived. The transfer of 60,000 messages took the time, on cores that were 10% idle. | Open; not traced further |
 | K43 | Unknown. On 8 cores its 2,000 publishers at 20,000 msg/s saturate the load generator before the heal, with 0.1.0 too (live p99 of 17 s). | Open |
-| K34, K37 | See [sizing](../docs/sizing.md) and [large sites](large-sites.md) | Open |
+| K34, K37 | See [sizing](../../docs/sizing.md) and [large sites](../large-sites.md) | Open |
 
 ## Runs of 0.3.0
 
@@ -29,7 +29,7 @@ attempt at [time-4](time-4-full-link-of-two-sites.md), which affects views of tw
 | `fault-runs rolling` | Passed, with a worst interval of 197 ms |
 | K43's merge with a quarter of the messages, publishers and rate | Live p99 of 1,098 ms. An earlier run of 0.1.0 had 840 ms. |
 
-Later runs are in [testing](../docs/testing.md#measured-figures), [verification](../docs/verification.md#local-runs) and [merges](../docs/merges.md#with-thousands-of-publishers). `loaded` passes. `held` is late
+Later runs are in [testing](../../docs/testing.md#measured-figures), [verification](../../docs/verification.md#local-runs) and [merges](../../docs/merges.md#with-thousands-of-publishers). `loaded` passes. `held` is late
 only in the interval of a merge. In `overload` the servers' 4 cores were saturated at every rate from 1,900 msg/s on, and 0.2.0 was not run on as few. In the audits, merges of
 saturated servers ran at about 3,000 msg/s. The later audits were worse than the first, and
 the machine was slower: two minutes of the same seed then missed `P6` in 67 of 99 intervals with the first run's build (e99edb4e), and in 63 with 80518fcd. They also found [time-7](time-7-client-of-one-replaced-server.md) and [time-8](time-8-spilled-duplicates-stall-server.md).

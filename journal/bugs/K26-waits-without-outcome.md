@@ -4,7 +4,7 @@
 
 **How it showed.** The sessions of two servers that fail together wait for their return. A send has no outcome while no second server can store it. One invalid MQTT message blocks its session with no error.
 
-**Fix.** Open. With [session quorums](session-quorums.md) a blocked session's write now ends its connection with a reason. Each of the three waits can end only by breaking a promise.
+**Fix.** Open. With [session quorums](../session-quorums.md) a blocked session's write now ends its connection with a reason. Each of the three waits can end only by breaking a promise.
 
 **Two servers that fail together.** To the other servers, a crash of the owner and a witness looks like their isolation. An isolated pair must go on serving its sessions (P10), and so can complete QoS 2 exchanges
 that only its two disks know of. A takeover elsewhere would deliver those messages again, or store the client's resends under other ids. A takeover by majority would stop isolated pairs instead.

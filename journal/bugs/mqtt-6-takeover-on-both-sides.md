@@ -6,8 +6,8 @@
 
 **Cause.** A takeover counted the owner's site peers in the installed view, which is stale after a silent cut. A resumed session then continued the stored message numbers.
 
-**Fix.** Each connection starts a new producer, so no id names two contents. [Session quorums](session-quorums.md) replace the rule.
+**Fix.** Each connection starts a new producer, so no id names two contents. [Session quorums](../session-quorums.md) replace the rule.
 
-**Cost.** See [session quorums](session-quorums.md#cost).
+**Cost.** See [session quorums](../session-quorums.md#cost).
 
 **Test.** `InboundReceiptsTest`, `SessionQuorumScenarioTest.siteWhoseViewIsStaleTakesNoSessionOver` and `RandomSessionTest`. The reproduction on real processes passes.

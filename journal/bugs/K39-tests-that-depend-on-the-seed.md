@@ -3,12 +3,12 @@
 ## Symptom
 
 Found by a review of the tests, by a model. Some simulated tests fail at other seeds (K39). Some were changed after they had failed (K40;
-see [the review](fault-test-review.md)). The audit exempts 42% of the deliveries from P6 (K41). On fewer than 4 cores `bin/test` leaves out
+see [the review](../fault-test-review.md)). The audit exempts 42% of the deliveries from P6 (K41). On fewer than 4 cores `bin/test` leaves out
 the tests tagged `long` (K42).
 
 ## Done
 
-K40 and K42 are in [the review](fault-test-review.md#changes-since-020-and-the-remaining-weakened-tests-k40), and K41 has [its own file](K41-audit-exemptions.md).
+K40 and K42 are in [the review](../fault-test-review.md#changes-since-020-and-the-remaining-weakened-tests-k40), and K41 has [its own file](K41-audit-exemptions.md).
 
 | Test | Cause | State |
 |---|---|---|
@@ -26,7 +26,7 @@ These pass at their own seed. None of their failures lost or misordered a messag
 |---|---|---|
 | `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 2 of 6, with ratios of 1.27 and 1.34 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
 | `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 3 of 32 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
-| `absentServerCatchesUpInsideItsOwnSite` | 3 of 24 | Hashing [11 chunks to four servers](exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
+| `absentServerCatchesUpInsideItsOwnSite` | 3 of 24 | Hashing [11 chunks to four servers](../exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
 
 `SeedVariationScenarioTest` has an expected failure for each, which searches for a failing seed. At a further one of the 24 seeds, the last test
 passed with its rule disabled, where it requires a violation.

@@ -14,7 +14,7 @@ No reachable server knows the added one, or the lost stream's opening frontier. 
 A file that lacks a member of the roster is now refused, as it is certainly out of date. Each answer also names the servers outside the roster that its sender has a link to, and those must
 answer too: a server that was connected again, but whose batches had not arrived, was not asked. That is all the evidence there is. With the added server
 unreachable, every reachable one is exactly as if the retired server had been destroyed with an unacknowledged batch. A second `--force` for a
-silent retired server was rejected: every declaration after a destruction would need it, and it adds no knowledge. [Lost ranges](lost-ranges.md) has
+silent retired server was rejected: every declaration after a destruction would need it, and it adds no knowledge. [Lost ranges](../lost-ranges.md) has
 the earlier attempts.
 
 Refusing while any server that was retired without a drain is silent was built. It made this bug's test pass, and failed all three tests of a declaration after a real destruction, such as

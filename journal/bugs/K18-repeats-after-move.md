@@ -37,7 +37,7 @@ restarts on side B. In the second it runs on side B, and had reached A over the 
 - In the second run the app has never left its side, and each isolated group must keep working. So B must serve it, and must send m, which is not acknowledged.
 - In the first run, A is an isolated group too. It must complete the acknowledgement without B, or its app stops and its log fills.
 
-So B repeats m in the first run. This covers an owner with [witness quorums](session-quorums.md), leases and any other placement of copies: each ends the repeat by refusing the app at B, and so
+So B repeats m in the first run. This covers an owner with [witness quorums](../session-quorums.md), leases and any other placement of copies: each ends the repeat by refusing the app at B, and so
 stops the second run until the heal, or for ever if A is destroyed. Such a rule was therefore not built. `appThatNeverLeavesItsSideOfACutIsServed` is the second run. The promise that a server
 delivers each message once is kept, since B sends m for the first time.
 

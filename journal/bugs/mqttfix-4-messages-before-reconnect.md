@@ -4,7 +4,7 @@
 
 **How it showed.** A persistent client sent QoS 1, QoS 0 and DISCONNECT, and connected elsewhere. 6 of 40 QoS 0 messages were never stored; 0.2.0 stored all.
 
-**Cause.** With the first version of [session quorums](session-quorums.md), a claim fenced the old connection at once. Its QoS 1 message
+**Cause.** With the first version of [session quorums](../session-quorums.md), a claim fenced the old connection at once. Its QoS 1 message
 still waited for a confirmation, so that and all behind it were discarded.
 
 **Fix.** A revocation only asks the owner to finish. The claim follows its last write, or its absence from the view.

@@ -6,8 +6,8 @@
 
 **Cause.** A write completed on any two disks, which need not include a server that a takeover consults.
 
-**Fix.** [Session quorums](session-quorums.md). QoS 1 has no writes and had the same gap, so PUBACK, PUBREC and each PUBLISH to the client wait for a witness too.
+**Fix.** [Session quorums](../session-quorums.md). QoS 1 has no writes and had the same gap, so PUBACK, PUBREC and each PUBLISH to the client wait for a witness too.
 
-**Cost.** See [session quorums](session-quorums.md#cost).
+**Cost.** See [session quorums](../session-quorums.md#cost).
 
 **Test.** `SessionQuorumScenarioTest.ownerThatReachesOnlyAnotherSiteCompletesNoWrite` and `MqttOwnershipTest`. The reproduction on real processes passes.
