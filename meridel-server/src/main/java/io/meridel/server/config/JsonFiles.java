@@ -177,7 +177,8 @@ public final class JsonFiles {
 
   private static String describeType(Class<?> type) {
     return switch (type.getSimpleName()) {
-      case "int", "Integer" -> "an integer";
+      case "Object" -> "a value, or no such key,";
+      case "int" -> "an integer";
       case "boolean", "Boolean" -> "true or false";
       case "String" -> "a string";
       case "ByteSize" -> "a size with a unit, such as \"256MiB\",";

@@ -96,7 +96,7 @@ class ClusterConfigTest {
       "dataDir": "/b",   | ''                   | sites/0/servers/1: key "dataDir" is missing
       "cores": 2         | "coress": 2          | settings of server b: unknown key "coress"
       "cores": 4         | "cores": 0           | cores 0 must be in 1..256
-      "cores": 4         | "cores": null        | cores: expected an integer but found null
+      "cores": 4         | "cores": null        | cores: expected a value, or no such key, but found null
       "cores": 4         | "cores": 1.5         | cores: expected an integer but found 1.5
       "cores": 4         | "cores": 4, "cores": 5 | Duplicate field 'cores'
       "cores": 4         | "compression": "gz"  | compression "gz" must be
