@@ -1,21 +1,13 @@
 package io.meridel.testing.compatibility;
 
-import static io.meridel.testing.process.ProcessCluster.TIMEOUT;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.client.ClientOptions;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
-import io.meridel.devcluster.PortReservations;
-import io.meridel.server.MeridelServer;
-import io.meridel.server.config.ClusterConfig;
-import io.meridel.server.config.SecurityConfig;
-import io.meridel.server.config.ServerConfig;
-import io.meridel.server.config.SiteConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -39,7 +31,8 @@ final class DataDirectoryFixture {
   static final int ACKNOWLEDGED_COUNT = 40;
 
   private static final int FILLERS_PER_GROUP = 10;
-  private static final List<String> SERVERS = List.of("first", "second");
+  private static final Map<String, List<String>> SERVERS_BY_SITE =
+      Map.of("site", List.of("first", "second"));
 
   private DataDirectoryFixture() {}
 
@@ -86,66 +79,31 @@ final class DataDirectoryFixture {
           client.awaitStable(client.getToken()).join();
         });
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
-      copyDataDirectories(workDirectory, zip.getPath("/"));
+      copyFiles(workDirectory, zip.getPath("/"));
     }
   }
 
   static void extract(Path archive, Path workDirectory) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copyDataDirectories(zip.getPath("/"), workDirectory);
+      copyFiles(zip.getPath("/"), workDirectory);
     }
   }
 
-  /** Runs both servers in this process, with a client of the first . */
+  /** Runs both servers, with a client of the first. */
   static void runCluster(Path workDirectory, Session session) throws IOException {
-    try (PortReservations ports = new PortReservations()) {
-      List<ServerConfig> servers =
-          SERVERS.stream()
-              .map(
-                  id ->
-                      new ServerConfig(
-                          id,
-                          ports.reserveFreePort(),
-                          ports.reserveFreePort(),
-                          null,
-                          null,
-                          null,
-                          id,
-                          Map.of()))
-              .toList();
-      ClusterConfig config =
-          new ClusterConfig(
-              ClusterConfig.VERSION,
-              "fixture",
-              SecurityConfig.LOOPBACK_ONLY,
-              Map.of("logBudget", "64MiB", "cores", 1),
-              List.of(new SiteConfig("site", Map.of(), servers)));
-      List<Throwable> failures = new CopyOnWriteArrayList<>();
-      try (MeridelServer _ =
-              MeridelServer.start(config.select("first", workDirectory), false, failures::add);
-          MeridelServer _ =
-              MeridelServer.start(config.select("second", workDirectory), false, failures::add);
-          MeridelClient client =
-              MeridelClient.connect(
-                  new ClientOptions(servers.getFirst().client().toString())
-                      .setConnectTimeout(TIMEOUT)
-                      .setPublishTimeout(TIMEOUT))) {
-        waitUntil(
-            "sends are accepted",
-            () -> client.getStatus().join().replace(" ", "").contains("\"acceptingSends\":true"));
-        session.run(client);
-      }
-      assertThat(failures).isEmpty();
+    try (InProcessCluster cluster =
+            new InProcessCluster("fixture", SERVERS_BY_SITE, workDirectory);
+        MeridelClient client = cluster.connect("first")) {
+      session.run(client);
     }
   }
 
-  private static void copyDataDirectories(Path source, Path target) throws IOException {
-    for (String server : SERVERS) {
-      Path directory = Files.createDirectories(target.resolve(server));
-      try (Stream<Path> files = Files.list(source.resolve(server))) {
-        for (Path file : files.toList()) {
-          Files.copy(file, directory.resolve(file.getFileName().toString()));
-        }
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = target.resolve(source.relativize(file).toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
       }
     }
   }

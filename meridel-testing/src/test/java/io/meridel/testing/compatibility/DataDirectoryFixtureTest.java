@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
+import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -44,10 +45,13 @@ class DataDirectoryFixtureTest {
   }
 
   private static void checkHistory(MeridelClient client) {
+    assertThat(client.publish("filler", new byte[1]).join())
+        .isInstanceOf(PublishOutcome.Stored.class);
+    client.awaitStable(client.getToken()).join();
     assertThat(client.getStatus().join().replace(" ", ""))
         .contains(
             "\"deliveredCount\":"
-                + (DataDirectoryFixture.MESSAGE_COUNT + DataDirectoryFixture.FILLER_COUNT)
+                + (DataDirectoryFixture.MESSAGE_COUNT + DataDirectoryFixture.FILLER_COUNT + 1)
                 + ",");
     List<String> expected =
         IntStream.range(0, DataDirectoryFixture.MESSAGE_COUNT)
@@ -75,7 +79,8 @@ class DataDirectoryFixtureTest {
                 payloads.add(new String(message.getPayload(), StandardCharsets.UTF_8));
               }
             })) {
-      waitUntil("all messages are read", () -> fillers.size() == DataDirectoryFixture.FILLER_COUNT);
+      waitUntil(
+          "all messages are read", () -> fillers.size() == DataDirectoryFixture.FILLER_COUNT + 1);
     }
     return payloads;
   }

@@ -32,8 +32,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One MQTT 5 connection of a persistent session at QoS 1. It acknowledges only on request. */
-final class SessionClient implements AutoCloseable {
-  final MqttConnAckVariableHeader connectAck;
+public final class SessionClient implements AutoCloseable {
+  public final MqttConnAckVariableHeader connectAck;
+
+  /** The topic of {@link #sendPublish}. */
+  public String topic = "track";
+
   private final List<String> payloads = new ArrayList<>();
   private final Socket socket;
   private final EmbeddedChannel codec =
@@ -42,7 +46,7 @@ final class SessionClient implements AutoCloseable {
   private int lastPacketId;
 
   /** Sends a SUBSCRIBE for any {@code filters} together with the CONNECT. */
-  SessionClient(String address, String clientId, int expirySeconds, String... filters)
+  public SessionClient(String address, String clientId, int expirySeconds, String... filters)
       throws IOException {
     Address parsed = Address.parse(address);
     socket = new Socket(parsed.host(), parsed.port());
@@ -109,8 +113,8 @@ final class SessionClient implements AutoCloseable {
     receiveUntil(MqttMessageType.UNSUBACK);
   }
 
-  /** Sends a message on the topic {@code track}. {@code properties} are keys and values. */
-  void sendPublish(int qos, boolean duplicate, String payload, String... properties)
+  /** Sends a message on {@link #topic}. {@code properties} are keys and values. */
+  public void sendPublish(int qos, boolean duplicate, String payload, String... properties)
       throws IOException {
     MqttProperties userProperties = new MqttProperties();
     for (int index = 0; index < properties.length; index += 2) {
@@ -121,8 +125,12 @@ final class SessionClient implements AutoCloseable {
             new MqttPublishMessage(
                 new MqttFixedHeader(
                     MqttMessageType.PUBLISH, duplicate, MqttQoS.valueOf(qos), false, 0),
-                new MqttPublishVariableHeader("track", ++lastPacketId, userProperties),
+                new MqttPublishVariableHeader(topic, ++lastPacketId, userProperties),
                 Unpooled.copiedBuffer(payload, UTF_8))));
+  }
+
+  public void expectPubrec() throws IOException {
+    receiveUntil(MqttMessageType.PUBREC);
   }
 
   void expectPuback() throws IOException {
@@ -138,7 +146,7 @@ final class SessionClient implements AutoCloseable {
   }
 
   /** Returns all payloads of this connection up to {@code last}. */
-  List<String> receivePayloads(String last) throws IOException {
+  public List<String> receivePayloads(String last) throws IOException {
     while (!payloads.contains(last)) {
       receiveUntil(MqttMessageType.PUBLISH);
     }
