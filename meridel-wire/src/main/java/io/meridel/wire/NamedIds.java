@@ -25,6 +25,12 @@ public final class NamedIds {
   private static final long CONFLICTS = TAG + 2;
   private static final long FIRST_DIGEST = TAG + 3;
 
+  /**
+   * The key of the mark which states that no named message remains to be delivered, so that the
+   * digests are obsolete. As an expiry key, it counts no messages.
+   */
+  public static final ProducerId END_KEY = new ProducerId(0, EXPIRY);
+
   private NamedIds() {}
 
   /** Returns the id of a message of {@code name}, from the leading bits of its {@code digest}. */
@@ -40,11 +46,6 @@ public final class NamedIds {
   public static ProducerId getDigestKey(ProducerRun message) {
     ProducerId id = message.producer();
     return new ProducerId(id.high() + message.firstSequence(), id.low());
-  }
-
-  /** Returns whether the {@code mark} under {@code key} is a digest of the name of {@code id}. */
-  public static boolean isDigestOf(ProducerId key, long mark, ProducerId id) {
-    return isDigestId(key) && key.high() - mark == id.high();
   }
 
   /** Returns whether {@code id} is a digest id or one of the three keys of a name. */

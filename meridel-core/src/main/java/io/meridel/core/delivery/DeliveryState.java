@@ -27,7 +27,7 @@ public final class DeliveryState {
   private final ControlHandler controlHandler;
   private final ObjLongConsumer<DeliveredBatch> retainedHandler;
   private final ProducerMarks marks;
-  private final DigestExpiry digestExpiry;
+  private final NamedMarks namedMarks;
 
   /** Receives each delivered control record with its position. */
   public interface ControlHandler {
@@ -46,12 +46,8 @@ public final class DeliveryState {
     this.counts = counts;
     this.controlHandler = controlHandler;
     this.retainedHandler = retainedHandler;
-    this.marks = new ProducerMarks(context.getLog(), counts);
-    this.digestExpiry = new DigestExpiry(context.getLog(), streams);
-  }
-
-  public DigestExpiry getDigestExpiry() {
-    return digestExpiry;
+    this.namedMarks = new NamedMarks(context.getLog(), counts);
+    this.marks = new ProducerMarks(context.getLog(), counts, namedMarks);
   }
 
   /** Decides which messages of the next batch are duplicates, and applies its delivery. */
@@ -137,7 +133,7 @@ public final class DeliveryState {
             for (int index = duplicateCount; index < run.count(); index++) {
               ControlRecord record = batch.controlRecords().get(offset + index);
               if (record instanceof ControlRecord.UndigestedPrefix prefix) {
-                marks.applyPrefix(prefix);
+                namedMarks.applyPrefix(prefix);
               }
               controlHandler.apply(record, batch.stream(), sequence + index);
             }

@@ -4,6 +4,7 @@ import io.meridel.core.stream.StreamArchive;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.List;
 import java.util.Set;
@@ -113,7 +114,11 @@ public interface Log extends StreamArchive {
   /** Raises a mark. The next checkpoint persists it; until then the journal must imply it. */
   void setProducerMark(ProducerId producer, long sequence);
 
-  ExpirableDigests getExpirableDigests();
+  /** Returns whether the newest checkpoint has marks that {@link NamedIds#END_KEY} would remove. */
+  boolean hasDigestMarks();
+
+  /** Makes a checkpoint due. */
+  void requestCheckpoint();
 
   /** Returns whether a checkpoint is due to bound replay or memory, and none is in progress. */
   boolean isCheckpointDue();

@@ -31,7 +31,7 @@ final class MarkBlocks implements Iterator<ByteBuffer> {
   }
 
   /** Returns whether {@code mark} is the digest of the number after that of {@code previous}. */
-  static boolean isNextDigest(
+  private static boolean isNextDigest(
       Map.Entry<ProducerId, Long> previous, Map.Entry<ProducerId, Long> mark) {
     return mark.getValue() == previous.getValue() + 1
         && mark.getKey().high() == previous.getKey().high() + 1

@@ -23,8 +23,8 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
           0L,
           MarkRun::load,
           MarkRun::write,
-          key -> !NamedIds.isDigestId(key),
-          UnexpiredMarks::new);
+          DigestMarks::hasObsoleteDigests,
+          DigestMarks::omitDigests);
 
   private static final int BLOCK_BYTES = BlockFiles.CHECKSUM_BYTES + MarkBlocks.PAYLOAD_BYTES;
   private static final int BLOCKS_PER_WRITE = 32;
@@ -34,10 +34,9 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
   private final String name;
   private final List<ProducerId> firstProducers = new ArrayList<>();
   private final BloomFilter filter;
-  private final List<ProducerId> longNames = new ArrayList<>();
-  private Map.@Nullable Entry<ProducerId, Long> lastMark;
+
   private long markCount;
-  private long nextDigestCount;
+  private boolean hasDigests;
   private long fileBytes;
 
   /** The block of the last lookup. The digests of a resend follow each other in it. */
@@ -103,14 +102,8 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
     return new Manifest.Run(Manifest.Table.MARKS, id, markCount, fileBytes);
   }
 
-  /** Returns the numbering keys of the names that may have digests to expire. */
-  List<ProducerId> getLongNames() {
-    return longNames;
-  }
-
-  /** Returns whether the file has its digests as whole entries, as 0.2.0 has written them. */
-  boolean hasUnpackedDigests() {
-    return nextDigestCount > markCount / 2 && fileBytes == computeFileBytes(markCount);
+  boolean hasDigests() {
+    return hasDigests;
   }
 
   @Override
@@ -143,11 +136,7 @@ final class MarkRun implements SortedRun<ProducerId, Long> {
           if (firstProducers.size() == block) {
             firstProducers.add(mark.getKey());
           }
-          if (ExpirableDigests.isLongName(mark.getKey(), mark.getValue())) {
-            longNames.add(mark.getKey());
-          }
-          nextDigestCount += lastMark != null && MarkBlocks.isNextDigest(lastMark, mark) ? 1 : 0;
-          lastMark = mark;
+          hasDigests |= NamedIds.isDigestId(mark.getKey());
           filter.add(mark.getKey());
           markCount++;
         });

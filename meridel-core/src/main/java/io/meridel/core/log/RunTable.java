@@ -31,16 +31,16 @@ final class RunTable<K extends Comparable<K>, V> {
    * The files of one kind of table.
    *
    * @param absentValue the value of a key without an entry
-   * @param cacheFilter accepts the keys that are likely to be read again
-   * @param mergeFilter leaves the obsolete ones out of ascending entries
+   * @param hasObsoleteEntries accepts runs from which {@code obsoleteFilter} may remove entries
+   * @param obsoleteFilter leaves those out of ascending entries
    */
   record Format<K, V>(
       Manifest.Table table,
       V absentValue,
       BiFunction<BlockFiles, Manifest.Run, SortedRun<K, V>> loader,
       RunWriter<K, V> writer,
-      Predicate<K> cacheFilter,
-      UnaryOperator<Iterator<Map.Entry<K, V>>> mergeFilter) {}
+      Predicate<List<SortedRun<K, V>>> hasObsoleteEntries,
+      UnaryOperator<Iterator<Map.Entry<K, V>>> obsoleteFilter) {}
 
   /** Writes and syncs ascending {@code entries}, of which there are {@code maxCount} at most. */
   interface RunWriter<K, V> {
@@ -64,18 +64,13 @@ final class RunTable<K extends Comparable<K>, V> {
   private Map<K, V> dirty;
   private boolean merging;
 
-  /** About how many entries are obsolete by changes that no capture has, and by the newest runs. */
-  private long dirtyObsoleteCount;
-
-  private long obsoleteCount;
-
-  /** Whether a merge of all runs is due and has not had the space. */
-  private boolean fullMergePostponed;
+  /** Whether a merge of all runs may be due, and has not had the space. */
+  private boolean fullMergePostponed = true;
 
   /** The entries that one checkpoint adds. They stay readable until {@link #finish}. */
   final class Capture {
     private final Map<K, V> entries;
-    private final long addedObsoleteCount = dirtyObsoleteCount;
+
     private @Nullable SortedRun<K, V> run;
 
     private Capture(Map<K, V> entries) {
@@ -104,15 +99,7 @@ final class RunTable<K extends Comparable<K>, V> {
 
     /** Notes that this capture, which is the oldest, is part of the newest checkpoint. */
     void finish() {
-      captured
-          .remove()
-          .forEach(
-              (key, value) -> {
-                if (format.cacheFilter().test(key)) {
-                  cache.put(key, value);
-                }
-              });
-      obsoleteCount += addedObsoleteCount;
+      captured.remove().forEach(cache::put);
       startMerge();
     }
   }
@@ -146,17 +133,6 @@ final class RunTable<K extends Comparable<K>, V> {
     dirty.put(key, value);
   }
 
-  /** Notes that a changed entry makes {@code count} others obsolete. */
-  void addObsolete(long count) {
-    dirtyObsoleteCount += count;
-  }
-
-  /** Notes at a start that a merge of all runs would drop or shrink about {@code count} entries. */
-  void restoreObsolete(long count) {
-    obsoleteCount = count;
-    fullMergePostponed = count > 0;
-  }
-
   /** A full log may write no further checkpoint, which would start the merge. */
   void resumePostponedMerge() {
     if (fullMergePostponed) {
@@ -171,10 +147,6 @@ final class RunTable<K extends Comparable<K>, V> {
   /** Returns the runs of the newest checkpoint, oldest first. */
   List<SortedRun<K, V>> getNewestRuns() {
     return getRuns(manifests.get().getNewestRuns());
-  }
-
-  long getDirtyObsoleteCount() {
-    return dirtyObsoleteCount;
   }
 
   int getDirtyCount() {
@@ -194,9 +166,7 @@ final class RunTable<K extends Comparable<K>, V> {
   Capture capture() {
     captured.add(dirty);
     dirty = mapFactory.apply(dirty.size());
-    Capture capture = new Capture(captured.getLast());
-    dirtyObsoleteCount = 0;
-    return capture;
+    return new Capture(captured.getLast());
   }
 
   void removeRuns(Set<String> deletedFiles) {
@@ -215,9 +185,7 @@ final class RunTable<K extends Comparable<K>, V> {
         return value;
       }
     }
-    if (!format.cacheFilter().test(key)) {
-      return readValue(key);
-    }
+
     V value = cache.get(key);
     if (value == null) {
       value = readValue(key);
@@ -238,17 +206,14 @@ final class RunTable<K extends Comparable<K>, V> {
 
   /**
    * Merges the newest runs that are of similar size, which keeps their number logarithmic, or all
-   * runs if half of their entries are obsolete. It takes no more runs than fit the {@link
-   * MergeSpace}.
+   * runs if they have obsolete entries. It takes no more runs than fit the {@link MergeSpace}.
    */
   private void startMerge() {
     List<Manifest.Run> runs = selectOwn(manifests.get().getNewestRuns());
     long availableBytes = mergeSpace.getAvailableBytes();
-    boolean mostlyObsolete =
-        !runs.isEmpty()
-            && 2 * obsoleteCount > runs.stream().mapToLong(Manifest.Run::entryCount).sum();
-    boolean mergesAll = mostlyObsolete && Manifest.sumRunBytes(runs) <= availableBytes;
-    fullMergePostponed = mostlyObsolete && !mergesAll;
+    boolean obsolete = format.hasObsoleteEntries().test(getRuns(runs));
+    boolean mergesAll = obsolete && Manifest.sumRunBytes(runs) <= availableBytes;
+    fullMergePostponed = obsolete && !mergesAll;
     int first = runs.size();
     long total = 0;
     while (first > 0
@@ -263,7 +228,7 @@ final class RunTable<K extends Comparable<K>, V> {
       return;
     }
     merging = true;
-    obsoleteCount = first == 0 ? 0 : obsoleteCount;
+
     List<Manifest.Run> inputs = runs.subList(first, runs.size());
     List<SortedRun<K, V>> inputRuns = getRuns(inputs);
     long id = manifests.allocateFileId();
@@ -273,9 +238,11 @@ final class RunTable<K extends Comparable<K>, V> {
         .tasks()
         .submit(
             Disk.Queue.BULK,
-            () ->
-                writeSorted(
-                    id, format.mergeFilter().apply(new MergedRuns<>(inputRuns, null)), maxCount),
+            () -> {
+              Iterator<Map.Entry<K, V>> entries = new MergedRuns<>(inputRuns, null);
+              return writeSorted(
+                  id, mergesAll ? format.obsoleteFilter().apply(entries) : entries, maxCount);
+            },
             merged -> {
               openRuns.put(merged.describe(), merged);
               manifests.update(

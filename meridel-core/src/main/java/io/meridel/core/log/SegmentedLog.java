@@ -4,7 +4,6 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,7 +46,7 @@ public final class SegmentedLog implements Log {
   private final MergeSpace mergeSpace;
   private final RunTable<ProducerId, Long> marks;
   private final RunTable<Long, byte[]> archivedStreams;
-  private final ExpirableDigests expirableDigests = new ExpirableDigests(this::getProducerMark);
+
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
@@ -58,7 +57,7 @@ public final class SegmentedLog implements Log {
   private SegmentObserver observer = SegmentObserver.NONE;
   private long budgetBytes;
   private long foreignBytes;
-  private boolean tailDamaged;
+  private boolean checkpointRequested;
 
   /**
    * Opens the data directory, or initializes it if it has none of the log's files.
@@ -128,8 +127,8 @@ public final class SegmentedLog implements Log {
       allocator.createFirstSegment();
       parts.manifests().startAtFirstSegment();
     }
-    recoverDigestCounts();
-    tailDamaged = new Recovery(parts, allocator, rewriter, replay).run();
+
+    checkpointRequested = new Recovery(parts, allocator, rewriter, replay).run();
     durableListener = listener::onDurable;
     limitFreeFiles();
     parts.manifests().upgradeFormat(bulkWriter::enable);
@@ -251,20 +250,19 @@ public final class SegmentedLog implements Log {
 
   @Override
   public void setProducerMark(ProducerId producer, long sequence) {
-    // A digest's mark has one possible value, so a lookup could not change the result.
-    long previous = NamedIds.isDigestId(producer) ? 0 : marks.getValue(producer);
-    if (sequence > previous) {
+    if (sequence > marks.getValue(producer)) {
       marks.setValue(producer, sequence);
-      if (NamedIds.isExpiryKey(producer)) {
-        marks.addObsolete(sequence - previous);
-      }
-      expirableDigests.onMarkRaised(producer, previous, sequence);
     }
   }
 
   @Override
-  public ExpirableDigests getExpirableDigests() {
-    return expirableDigests;
+  public boolean hasDigestMarks() {
+    return DigestMarks.hasDigests(marks.getNewestRuns());
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    checkpointRequested = true;
   }
 
   @Override
@@ -281,12 +279,11 @@ public final class SegmentedLog implements Log {
   public boolean isCheckpointDue() {
     long maxBytes = Math.clamp(budgetBytes / 16, allocator.getSegmentBytes(), MAX_REPLAY_BYTES);
     return checkpointer.isIdle()
-        && (tailDamaged
+        && (checkpointRequested
             || Math.max(
                     tail.getRecordCount(), marks.getDirtyCount() + archivedStreams.getDirtyCount())
                 >= config.checkpointRecordCount()
             || tail.getRecordBytes() >= maxBytes
-            || MarkRun.computeFileBytes(marks.getDirtyObsoleteCount()) >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
             // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
             || ((tail.hasClosedSegment() || computeUnwrittenMarkBytes() > getNominalSegmentBytes())
@@ -295,8 +292,8 @@ public final class SegmentedLog implements Log {
 
   @Override
   public void writeCheckpoint(byte[] state, LongConsumer callback) {
-    tailDamaged = false;
     bulkWriter.closeUnusedSegments();
+    checkpointRequested = false;
     checkpointer.request(state, callback);
   }
 
@@ -616,27 +613,6 @@ public final class SegmentedLog implements Log {
   /** The marks need the space for their file, and as much again for its merge. */
   private long computeUnwrittenMarkBytes() {
     return 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries());
-  }
-
-  /**
-   * The oldest run lacks the digests that its own expiry marks cover. The others are still stored.
-   */
-  private void recoverDigestCounts() {
-    List<MarkRun> runs = marks.getNewestRuns().stream().map(MarkRun.class::cast).toList();
-    long obsoleteCount =
-        runs.stream()
-            .filter(MarkRun::hasUnpackedDigests)
-            .mapToLong(run -> run.describe().entryCount())
-            .sum();
-    for (ProducerId name :
-        runs.stream().flatMap(run -> run.getLongNames().stream()).distinct().toList()) {
-      expirableDigests.updateCount(name);
-      ProducerId expiryKey = NamedIds.getExpiryKey(name);
-      obsoleteCount +=
-          getProducerMark(expiryKey)
-              - Objects.requireNonNullElse(runs.getFirst().findValue(expiryKey), 0L);
-    }
-    marks.restoreObsolete(obsoleteCount);
   }
 
   private void limitFreeFiles() {

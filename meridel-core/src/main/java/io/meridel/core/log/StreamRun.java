@@ -20,7 +20,7 @@ final class StreamRun implements SortedRun<Long, byte[]> {
           new byte[0],
           StreamRun::load,
           StreamRun::write,
-          _ -> true,
+          _ -> false,
           entries -> entries);
 
   private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;

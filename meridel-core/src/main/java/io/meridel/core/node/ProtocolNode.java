@@ -129,7 +129,6 @@ public final class ProtocolNode implements Node {
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
     parts.publishing.tick(getRetained().getLatestState().getByteCount() > 0);
-    parts.deliveryState.getDigestExpiry().tick(parts.admission::hasWholeHistory);
     parts.groups.tick(parts.publishing);
     parts.queries.tick();
     parts.queryRounds.tick();

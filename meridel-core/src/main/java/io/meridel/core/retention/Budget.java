@@ -3,7 +3,6 @@ package io.meridel.core.retention;
 import io.meridel.core.log.Log;
 import io.meridel.core.retention.KeepRule.Need;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.RefusalReason;
 import java.util.List;
 
@@ -36,8 +35,6 @@ public final class Budget {
 
   /** Other servers admit sends into the same free bytes at the same time. */
   private static final int ADMISSION_DIVISOR = 4;
-
-  private static final int DIGEST_DIVISOR = 12;
 
   private static final long MAX_DISK_FULL_JOURNAL_BYTES = 2 << 20;
   private static final int DISK_FULL_CUSTODY_UNITS = 6;
@@ -88,15 +85,6 @@ public final class Budget {
   /** Returns the reason for refusing sends while the log is full. */
   public RefusalReason getRefusalReason() {
     return log.isDiskFull() ? RefusalReason.DISK_FULL : RefusalReason.BUDGET_FULL;
-  }
-
-  /**
-   * Returns whether the digests that wait for their expiry have used up their part of the budget.
-   * Every server needs the space for those of all sides of a split before any can expire.
-   */
-  public boolean isAtDigestLimit() {
-    long digestBytes = NamedIds.DIGEST_BYTES * log.getExpirableDigests().getTotalCount();
-    return Math.min(digestBytes, log.getNewestRunBytes()) > log.getBudgetBytes() / DIGEST_DIVISOR;
   }
 
   /** Returns whether the pinned bytes are below the limit. */

@@ -163,11 +163,6 @@ public final class Admission {
     return view.getDigest() == roster.getDigest() && !heldNames.mayContain(producer);
   }
 
-  /** Returns whether the log has no space for further digests of {@code name} until a heal. */
-  boolean lacksDigestSpace(ProducerId name) {
-    return budget.isAtDigestLimit() && !hasWholeHistory(name);
-  }
-
   HeldNames getHeldNames() {
     return heldNames;
   }

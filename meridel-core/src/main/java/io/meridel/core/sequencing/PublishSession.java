@@ -125,10 +125,7 @@ final class PublishSession implements Publisher {
     if (nextSequence == 0) {
       names.announceUndigestedPrefix(producer);
     }
-    RefusalReason refusal =
-        admission.lacksDigestSpace(producer)
-            ? RefusalReason.BUDGET_FULL
-            : names.findRefusal(producer, messages, history);
+    RefusalReason refusal = names.findRefusal(producer, messages, history);
     if (refusal != null) {
       refuse(messages.getFirst().firstSequence(), refusal);
     } else {

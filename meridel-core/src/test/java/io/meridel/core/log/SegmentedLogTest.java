@@ -229,11 +229,11 @@ final class SegmentedLogTest {
   }
 
   @Test
-  void expiryFreesTheDigestsOfOneNameWithNoFurtherWrites() {
+  void endMarkFreesAllDigestsWithNoFurtherWrites() {
     fixture.config = new LogConfig(7, LogFixture.SERVER_NAME, 1 << 22, 1 << 16, 8192, 500);
     fixture.start();
     ProducerId name = ProducerId.hashName("yard");
-    ProducerId otherId = createDigestKey(ProducerId.hashName("desk"), 1);
+    ProducerId otherId = NamedIds.getNumberingKey(name);
     fixture.log.setProducerMark(otherId, 1);
     for (int sequence = 1; sequence <= 20_000; sequence++) {
       fixture.log.setProducerMark(createDigestKey(name, sequence), sequence);
@@ -242,7 +242,9 @@ final class SegmentedLogTest {
     fixture.drainEvents();
     long usedBytes = fixture.log.getUsedBytes();
 
-    fixture.log.setProducerMark(NamedIds.getExpiryKey(name), 19_000);
+    assertThat(fixture.log.hasDigestMarks()).isTrue();
+    fixture.log.setProducerMark(NamedIds.END_KEY, 1);
+    fixture.log.requestCheckpoint();
     assertThat(fixture.log.isCheckpointDue()).isTrue();
     fixture.writeCheckpoint(new byte[0]);
     fixture.drainEvents();
@@ -250,7 +252,7 @@ final class SegmentedLogTest {
     assertThat(fixture.log.getUsedBytes()).isLessThan(usedBytes - 19_000L * NamedIds.DIGEST_BYTES);
     fixture.restart();
     assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_000))).isZero();
-    assertThat(fixture.log.getProducerMark(createDigestKey(name, 19_001))).isEqualTo(19_001);
+    assertThat(fixture.log.hasDigestMarks()).isFalse();
     assertThat(fixture.log.getProducerMark(otherId)).isEqualTo(1);
   }
 

@@ -25,6 +25,19 @@ class SizingScenarioTest {
   private final SimulatedClient client = simulation.addClient(sender);
 
   @Test
+  void messagesOfAnAbsencePinOnlyCustody() {
+    SimulatedServer absent = scenario.getServer("site1-5");
+    List<SimulatedServer> running = simulation.getServersExcept(List.of(absent));
+    absent.kill();
+
+    int messageCount = 30_000;
+
+    publishRuns(messageCount / 100, 100, 32);
+
+    checkPinnedBytes(running, 2 * countStoredBytes() / running.size());
+  }
+
+  @Test
   void heldMessagesPinEveryServer() {
     client.includeToken(Frontier.of(12_345, 1));
 
