@@ -1,5 +1,7 @@
 package io.meridel.server.disk;
 
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import io.meridel.core.log.DiskException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -76,6 +78,16 @@ public final class DirectAppender implements Appender {
       throw new DiskException(
           "directIo needs file system blocks of at most %d bytes, and those of %s have %d"
               .formatted(BLOCK_BYTES, directory, blockBytes));
+    }
+  }
+
+  /** Returns whether direct appends to the existing file {@code path} work and save a copy. */
+  static boolean bypassesCache(Path path) {
+    try (FileChannel _ = FileChannel.open(path, StandardOpenOption.WRITE, loadDirectOption())) {
+      FileStore store = Files.getFileStore(path);
+      return store.getBlockSize() <= BLOCK_BYTES && !store.type().equals("tmpfs");
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 
 /**
  * Measures the log by itself beside plain writes to the same file system. Arguments: a directory in
- * which to create temporary data, and {@code write}, {@code restart} or {@code marks}.
+ * which to create temporary data, and {@code write}, {@code backlog}, {@code restart} or {@code marks}.
  */
 final class LogBenchmark {
   private static final int BATCH_BYTES = 128 * 1024;
@@ -36,6 +36,10 @@ final class LogBenchmark {
           measurePlainWrites(directory);
           measureWrites(directory, false);
           measureWrites(directory, true);
+        }
+        case "backlog" -> {
+          measureBacklog(directory, false);
+          measureBacklog(directory, true);
         }
         case "restart" -> measureRestarts(directory);
         case "marks" -> measureMarks(directory);
@@ -75,6 +79,16 @@ final class LogBenchmark {
         printRate(mode + ", " + phase, PHASE_BYTES, startNanos);
       }
       measureCommits(fixture, mode + ", reused files");
+    }
+    deleteFiles(directory);
+  }
+
+  private static void measureBacklog(Path directory, boolean bulk) throws Exception {
+    try (FileLogFixture fixture = openLog(directory, false, 2 * BUDGET_BYTES)) {
+      BacklogBenchmark benchmark = new BacklogBenchmark(fixture, bulk);
+      for (String phase : List.of("new files", "first reuse", "reused files")) {
+        benchmark.measurePhase((bulk ? "bulk, " : "main, ") + phase, 2 * PHASE_BYTES);
+      }
     }
     deleteFiles(directory);
   }
