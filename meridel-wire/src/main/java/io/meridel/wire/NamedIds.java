@@ -50,7 +50,12 @@ public final class NamedIds {
 
   /** Returns whether {@code id} is a digest id or one of the three keys of a name. */
   public static boolean isNamed(ProducerId id) {
-    return (id.low() ^ TAG) >>> DIGEST_BITS == 0;
+    return hasNameTag(id.low());
+  }
+
+  /** Like {@link #isNamed}, for the low half of an id. */
+  public static boolean hasNameTag(long low) {
+    return (low ^ TAG) >>> DIGEST_BITS == 0;
   }
 
   public static boolean isDigestId(ProducerId id) {

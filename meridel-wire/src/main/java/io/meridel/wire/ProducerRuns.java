@@ -77,6 +77,23 @@ public final class ProducerRuns extends AbstractList<ProducerRun> implements Ran
     return messageCount;
   }
 
+  /** Returns the high half of a run's producer id. These accessors allocate nothing. */
+  public long getProducerHigh(int index) {
+    return fields[index * FIELD_COUNT + HIGH];
+  }
+
+  public long getProducerLow(int index) {
+    return fields[index * FIELD_COUNT + LOW];
+  }
+
+  public long getFirstSequence(int index) {
+    return fields[index * FIELD_COUNT + FIRST_SEQUENCE];
+  }
+
+  public int getCount(int index) {
+    return (int) fields[index * FIELD_COUNT + COUNT];
+  }
+
   @Override
   public ProducerRun get(int index) {
     int offset = Objects.checkIndex(index, size()) * FIELD_COUNT;

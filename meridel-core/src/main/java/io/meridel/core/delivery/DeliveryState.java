@@ -14,8 +14,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ProducerRuns;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
@@ -53,18 +51,7 @@ public final class DeliveryState {
   /** Decides which messages of the next batch are duplicates, and applies its delivery. */
   DeliveredBatch deliver(BatchHeader header, long lastSequence) {
     Log log = context.getLog();
-    List<Integer> duplicateCounts = new ArrayList<>();
-    for (int index = 0; index < header.runs().size(); index++) {
-      ProducerRun run = header.runs().get(index);
-      long mark = marks.getMark(run);
-      if (mark >= run.firstSequence() && context.isEnabled(Rule.DEDUPLICATE)) {
-        if (duplicateCounts.isEmpty()) {
-          duplicateCounts.addAll(Collections.nCopies(header.runs().size(), 0));
-        }
-        duplicateCounts.set(index, (int) Math.min(run.count(), mark - run.firstSequence() + 1));
-      }
-      marks.raiseMark(run, mark, header.site());
-    }
+    List<Integer> duplicateCounts = marks.raiseMarks(header.runs(), header.site());
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
         new DeliveredBatch(
@@ -73,7 +60,7 @@ public final class DeliveryState {
             lastSequence,
             opening,
             header.runs(),
-            duplicateCounts,
+            context.isEnabled(Rule.DEDUPLICATE) ? duplicateCounts : List.of(),
             header.controlRecords());
     apply(batch, log.getJournalEnd());
     return batch;
@@ -91,10 +78,8 @@ public final class DeliveryState {
 
   /** Applies a delivery from the journal record at {@code journalIndex} again. */
   public void replay(DeliveredBatch batch, long journalIndex) {
-    for (ProducerRun run : batch.runs()) {
-      if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
-        marks.raiseMark(run, marks.getMark(run), streams.get(batch.stream()).getSite());
-      }
+    if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
+      marks.raiseMarks(batch.runs(), streams.get(batch.stream()).getSite());
     }
     apply(batch, journalIndex);
   }

@@ -4,6 +4,10 @@ import io.meridel.core.log.Log;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
+import io.meridel.wire.ProducerRuns;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** Identifies duplicates by each producer's highest delivered number. */
 final class ProducerMarks {
@@ -17,23 +21,42 @@ final class ProducerMarks {
     this.counts = counts;
   }
 
-  /** Returns the number up to which the messages with the id of {@code run} are delivered. */
-  long getMark(ProducerRun run) {
-    return NamedIds.isNamed(run.producer())
-        ? namedMarks.getMark(run)
-        : log.getProducerMark(run.producer());
+  /**
+   * Records the delivery of {@code producerRuns}. Returns for each how many of its leading messages
+   * were delivered earlier, or an empty list if none was.
+   */
+  List<Integer> raiseMarks(List<ProducerRun> producerRuns, String site) {
+    ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
+    List<Integer> duplicateCounts = List.of();
+    for (int index = 0, runCount = runs.size(); index < runCount; index++) {
+      long firstSequence = runs.getFirstSequence(index);
+      int count = runs.getCount(index);
+      long low = runs.getProducerLow(index);
+      long mark;
+      if (NamedIds.hasNameTag(low)) {
+        mark = raiseNamedMark(runs.get(index), site);
+      } else {
+        mark = log.raiseProducerMark(runs.getProducerHigh(index), low, firstSequence + count - 1);
+        if (mark + 1 < firstSequence) {
+          counts.addGap(runs.get(index).producer(), mark + 1, firstSequence - 1);
+        }
+      }
+      if (mark >= firstSequence) {
+        if (duplicateCounts.isEmpty()) {
+          duplicateCounts = new ArrayList<>(Collections.nCopies(runCount, 0));
+        }
+        duplicateCounts.set(index, (int) Math.min(count, mark - firstSequence + 1));
+      }
+    }
+    return duplicateCounts;
   }
 
-  /** Records the delivery of {@code run}, for which {@link #getMark} returned {@code mark}. */
-  void raiseMark(ProducerRun run, long mark, String site) {
-    if (run.getLastSequence() <= mark) {
-      return;
-    }
-    if (NamedIds.isNamed(run.producer())) {
+  /** Returns the previous mark. */
+  private long raiseNamedMark(ProducerRun run, String site) {
+    long mark = namedMarks.getMark(run);
+    if (run.getLastSequence() > mark) {
       namedMarks.raiseMark(run, site);
-    } else {
-      log.setProducerMark(run.producer(), run.getLastSequence());
-      counts.addGap(run.producer(), mark + 1, run.firstSequence() - 1);
     }
+    return mark;
   }
 }

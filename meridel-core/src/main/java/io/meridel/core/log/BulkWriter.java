@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ final class BulkWriter {
 
   private final LogParts parts;
   private final SegmentAllocator allocator;
-  private final Target target;
+  private final RecordAppender appender;
+  private final LongPredicate spaceTest;
   private final Deque<Pending> queue = new ArrayDeque<>();
   private final Deque<Write> writes = new ArrayDeque<>();
 
@@ -46,17 +48,6 @@ final class BulkWriter {
 
   /** 0 until bulk segments may be written. */
   private long nextSegment;
-
-  /** The log that takes the batches. */
-  interface Target {
-    /** Returns whether the log has the space for open bulk segments and {@code extraBytes}. */
-    boolean hasBulkSpace(long extraBytes);
-
-    /** Adds the synced {@code batches}, which follow the end of {@code segment}. */
-    void commitBulkBatches(OpenSegment segment, List<Batch> batches);
-
-    void appendToMainSegment(Batch batch);
-  }
 
   private record Pending(Batch batch, Runnable onAppended) {}
 
@@ -74,10 +65,16 @@ final class BulkWriter {
     }
   }
 
-  BulkWriter(LogParts parts, SegmentAllocator allocator, Target target) {
+  /** {@code spaceTest} tells whether open bulk segments and some further bytes fit the log. */
+  BulkWriter(
+      LogParts parts,
+      SegmentAllocator allocator,
+      RecordAppender appender,
+      LongPredicate spaceTest) {
     this.parts = parts;
     this.allocator = allocator;
-    this.target = target;
+    this.appender = appender;
+    this.spaceTest = spaceTest;
   }
 
   /** Permits bulk segments, with ids above those that the recovered log has. */
@@ -112,7 +109,7 @@ final class BulkWriter {
     if (queue.isEmpty() && idleSegments.isEmpty()) {
       return;
     }
-    boolean usesBulkSegments = nextSegment != 0 && target.hasBulkSpace(0);
+    boolean usesBulkSegments = nextSegment != 0 && spaceTest.test(0);
     while (!usesBulkSegments && !idleSegments.isEmpty()) {
       closeSegment(idleSegments.remove());
     }
@@ -156,9 +153,7 @@ final class BulkWriter {
       closeSegment(idleSegments.remove());
     }
     String freeFile =
-        idleSegments.isEmpty() && target.hasBulkSpace(segmentBytes)
-            ? allocator.takeFreeFile()
-            : null;
+        idleSegments.isEmpty() && spaceTest.test(segmentBytes) ? allocator.takeFreeFile() : null;
     OpenSegment segment =
         idleSegments.isEmpty()
             ? new OpenSegment(SegmentFile.of(parts.getBlocks().diskId(), nextSegment++, 0), 0)
@@ -222,10 +217,10 @@ final class BulkWriter {
       extraCapacityBytes -= write.extraCapacityBytes;
       OpenSegment segment = write.segment;
       if (segment == null) {
-        write.listBatches().forEach(target::appendToMainSegment);
+        write.listBatches().forEach(appender::appendBatch);
       } else {
         segment.capacity = write.capacity;
-        target.commitBulkBatches(segment, write.listBatches());
+        appender.appendBulkCommit(segment, write.listBatches());
         idleSegments.add(segment);
       }
       for (Pending pending : write.pending) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkpointer {
   private final LogParts parts;
-  private final List<RunTable<?, ?>> tables;
+  private final CheckpointTables tables;
   private final GroupCommitter committer;
   private final SegmentAllocator allocator;
   private final Deque<Request> requests = new ArrayDeque<>();
@@ -56,7 +56,7 @@ final class Checkpointer {
 
   Checkpointer(
       LogParts parts,
-      List<RunTable<?, ?>> tables,
+      CheckpointTables tables,
       GroupCommitter committer,
       SegmentAllocator allocator) {
     this.allocator = allocator;
@@ -102,7 +102,7 @@ final class Checkpointer {
             committer.getAppendedPosition(),
             parts.tail().getActive(),
             parts.tail().capture(),
-            tables.stream().<RunTable<?, ?>.Capture>map(RunTable::capture).toList(),
+            tables.capture(),
             ByteBuffer.wrap(state),
             callback));
     committer.commit();

@@ -108,11 +108,21 @@ public interface Log extends StreamArchive {
    */
   void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback);
 
-  /** Returns the highest sequence number set for {@code producer}, or 0. */
-  long getProducerMark(ProducerId producer);
+  /**
+   * Raises the mark of the producer with the id ({@code high}, {@code low}) to at least {@code
+   * sequence}, and returns the previous mark. The next checkpoint persists it; until then the
+   * journal must imply it.
+   */
+  long raiseProducerMark(long high, long low, long sequence);
 
-  /** Raises a mark. The next checkpoint persists it; until then the journal must imply it. */
-  void setProducerMark(ProducerId producer, long sequence);
+  /** Returns the highest sequence number set for {@code producer}, or 0. */
+  default long getProducerMark(ProducerId producer) {
+    return raiseProducerMark(producer.high(), producer.low(), 0);
+  }
+
+  default void setProducerMark(ProducerId producer, long sequence) {
+    raiseProducerMark(producer.high(), producer.low(), sequence);
+  }
 
   /** Returns whether the newest checkpoint has marks that {@link NamedIds#END_KEY} would remove. */
   boolean hasDigestMarks();

@@ -1,8 +1,6 @@
 package io.meridel.core.log;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -10,15 +8,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table that is part of each checkpoint: changed entries and a cache in memory, over the runs of
- * the newest checkpoint. Each checkpoint adds one run, and runs of similar size are merged in the
- * background.
+ * The files of a table that is part of each checkpoint. Each checkpoint adds one run, and runs of
+ * similar size are merged in the background.
  *
  * @param <K> the type of the keys
  * @param <V> the type of the values
@@ -53,38 +51,27 @@ final class RunTable<K extends Comparable<K>, V> {
   private final MergeSpace mergeSpace;
   private final Format<K, V> format;
   private final Map<Manifest.Run, SortedRun<K, V>> openRuns = new HashMap<>();
-  private final Deque<Map<K, V>> captured = new ArrayDeque<>();
-
-  /** What the runs hold, including the absent value for keys that they lack. */
-  private final LruCache<K, V> cache;
-
-  /** Creates the map of changed entries for an expected size. */
-  private final IntFunction<Map<K, V>> mapFactory;
-
-  private Map<K, V> dirty;
   private boolean merging;
 
   /** Whether a merge of all runs may be due, and has not had the space. */
   private boolean fullMergePostponed = true;
 
-  /** The entries that one checkpoint adds. They stay readable until {@link #finish}. */
+  /** The entries that one checkpoint adds. */
   final class Capture {
-    private final Map<K, V> entries;
-
+    private final Supplier<Stream<Map.Entry<K, V>>> entries;
+    private final Runnable onFinished;
     private @Nullable SortedRun<K, V> run;
 
-    private Capture(Map<K, V> entries) {
+    private Capture(Supplier<Stream<Map.Entry<K, V>>> entries, Runnable onFinished) {
       this.entries = entries;
+      this.onFinished = onFinished;
     }
 
     /** Writes the entries, if any, as run {@code id}. Blocks, and may run on any thread. */
     void writeRun(long id) {
-      if (!entries.isEmpty()) {
-        run =
-            writeSorted(
-                id,
-                entries.entrySet().stream().sorted(Map.Entry.comparingByKey()).iterator(),
-                entries.size());
+      List<Map.Entry<K, V>> sorted = entries.get().sorted(Map.Entry.comparingByKey()).toList();
+      if (!sorted.isEmpty()) {
+        run = writeSorted(id, sorted.iterator(), sorted.size());
       }
     }
 
@@ -99,38 +86,21 @@ final class RunTable<K extends Comparable<K>, V> {
 
     /** Notes that this capture, which is the oldest, is part of the newest checkpoint. */
     void finish() {
-      captured.remove().forEach(cache::put);
+      onFinished.run();
       startMerge();
     }
   }
 
-  RunTable(
-      LogParts parts,
-      MergeSpace mergeSpace,
-      Format<K, V> format,
-      LruCache<K, V> cache,
-      IntFunction<Map<K, V>> mapFactory) {
+  RunTable(LogParts parts, MergeSpace mergeSpace, Format<K, V> format) {
     this.parts = parts;
     this.manifests = parts.manifests();
     this.mergeSpace = mergeSpace;
     this.format = format;
-    this.cache = cache;
-    this.mapFactory = mapFactory;
-    this.dirty = mapFactory.apply(0);
     for (Manifest.Checkpoint checkpoint : manifests.get().checkpoints()) {
       for (Manifest.Run run : selectOwn(checkpoint.runs())) {
         openRuns.computeIfAbsent(run, _ -> format.loader().apply(parts.getBlocks(), run));
       }
     }
-  }
-
-  V getValue(K key) {
-    V changed = dirty.get(key);
-    return changed != null ? changed : getCapturedValue(key);
-  }
-
-  void setValue(K key, V value) {
-    dirty.put(key, value);
   }
 
   /** A full log may write no further checkpoint, which would start the merge. */
@@ -149,24 +119,12 @@ final class RunTable<K extends Comparable<K>, V> {
     return getRuns(manifests.get().getNewestRuns());
   }
 
-  int getDirtyCount() {
-    return dirty.size();
-  }
-
-  /** Returns the changed entries that the manifest's runs do not have yet. */
-  long countUnwrittenEntries() {
-    long count = dirty.size();
-    for (Map<K, V> entries : captured) {
-      count += entries.size();
-    }
-    return count;
-  }
-
-  /** Freezes the changed entries for a checkpoint. */
-  Capture capture() {
-    captured.add(dirty);
-    dirty = mapFactory.apply(dirty.size());
-    return new Capture(captured.getLast());
+  /**
+   * Starts a run of {@code entries}, which must not change and are listed on another thread. {@code
+   * onFinished} runs once {@link #readValue} finds them.
+   */
+  Capture capture(Supplier<Stream<Map.Entry<K, V>>> entries, Runnable onFinished) {
+    return new Capture(entries, onFinished);
   }
 
   void removeRuns(Set<String> deletedFiles) {
@@ -178,23 +136,8 @@ final class RunTable<K extends Comparable<K>, V> {
     return new MergedRuns<>(getRuns(manifests.get().getCheckpoint(checkpoint).runs()), after);
   }
 
-  private V getCapturedValue(K key) {
-    for (Map<K, V> entries : captured.reversed()) {
-      V value = entries.get(key);
-      if (value != null) {
-        return value;
-      }
-    }
-
-    V value = cache.get(key);
-    if (value == null) {
-      value = readValue(key);
-      cache.put(key, value);
-    }
-    return value;
-  }
-
-  private V readValue(K key) {
+  /** Returns the value in the newest checkpoint, which may take a read. */
+  V readValue(K key) {
     for (Manifest.Run run : manifests.get().getNewestRuns().reversed()) {
       V value = run.table() == format.table() ? getRun(run).findValue(key) : null;
       if (value != null) {

@@ -7,8 +7,6 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,8 +30,6 @@ public final class SegmentedLog implements Log {
   private static final long MAX_UNINDEXED_BYTES = 8 << 20;
   private static final int MIN_FREE_SEGMENTS_FOR_BULK = 4;
   private static final int PREFETCHED_MESSAGE_COUNT = 4096;
-  private static final long ARCHIVE_CACHE_BYTES = 1 << 20;
-  private static final long CACHE_ENTRY_OVERHEAD_BYTES = 80;
 
   private final LogConfig config;
   private final Disk disk;
@@ -41,12 +37,11 @@ public final class SegmentedLog implements Log {
   private final Tail tail;
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
+  private final RecordAppender appender;
   private final BulkWriter bulkWriter;
   private final BatchReader reader;
   private final MergeSpace mergeSpace;
-  private final RunTable<ProducerId, Long> marks;
-  private final RunTable<Long, byte[]> archivedStreams;
-
+  private final CheckpointTables tables;
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
@@ -54,7 +49,6 @@ public final class SegmentedLog implements Log {
   private final SpillFiles baselineFiles;
   private final SpillFiles retainedFiles;
   private Runnable durableListener = () -> {};
-  private SegmentObserver observer = SegmentObserver.NONE;
   private long budgetBytes;
   private long foreignBytes;
   private boolean checkpointRequested;
@@ -94,24 +88,12 @@ public final class SegmentedLog implements Log {
             new CheckpointStates(disk, tasks, manifests, blocks));
     allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
-    bulkWriter = new BulkWriter(parts, allocator, new BulkTarget());
     reader = new BatchReader(disk, catalog, config);
     mergeSpace = new MergeSpace(manifests, () -> Math.max(0, -getCopyableBytes()));
-    marks =
-        new RunTable<>(
-            parts,
-            mergeSpace,
-            MarkRun.FORMAT,
-            new LruCache<>(config.checkpointRecordCount(), _ -> 1),
-            size -> new MarkMap(size, blocks.diskId()));
-    archivedStreams =
-        new RunTable<>(
-            parts,
-            mergeSpace,
-            StreamRun.FORMAT,
-            new LruCache<>(ARCHIVE_CACHE_BYTES, state -> CACHE_ENTRY_OVERHEAD_BYTES + state.length),
-            HashMap::newHashMap);
-    checkpointer = new Checkpointer(parts, List.of(marks, archivedStreams), committer, allocator);
+    tables = new CheckpointTables(parts, mergeSpace, config.checkpointRecordCount());
+    checkpointer = new Checkpointer(parts, tables, committer, allocator);
+    appender = new RecordAppender(parts, allocator, committer, reader, this::limitFreeFiles);
+    bulkWriter = new BulkWriter(parts, allocator, appender, this::hasBulkSpace);
     rewriter = new SegmentRewriter(parts, allocator);
     scrubber = new Scrubber(parts, rewriter);
     spillFiles = new SpillFiles(SpillFiles.SPILL_SUFFIX, disk, blocks, tasks);
@@ -137,17 +119,12 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long appendBatch(Batch batch) {
-    int recordBytes = reserveSpace(batch.bytes().size());
-    OpenSegment segment = tail.getActive();
-    int offset = segment.endOffset;
-    long position = committer.append(segment, new GroupCommitter.BatchPayload(batch), recordBytes);
-    indexBatch(segment, offset, batch, position);
-    return position;
+    return appender.appendBatch(batch);
   }
 
   @Override
   public void appendBacklog(Batch batch, Runnable onAppended) {
-    requireValidLength(batch.bytes().size());
+    RecordAppender.requireValidLength(batch.bytes().size());
     bulkWriter.add(batch, onAppended);
   }
 
@@ -158,11 +135,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long appendJournal(byte[] record) {
-    int recordBytes = reserveSpace(record.length);
-    JournalRecord indexed = new JournalRecord(tail.getJournalEnd(), record);
-    tail.addJournal(indexed);
-    return committer.append(
-        tail.getActive(), new GroupCommitter.JournalPayload(indexed), recordBytes);
+    return appender.appendJournal(record);
   }
 
   @Override
@@ -244,20 +217,13 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public long getProducerMark(ProducerId producer) {
-    return marks.getValue(producer);
-  }
-
-  @Override
-  public void setProducerMark(ProducerId producer, long sequence) {
-    if (sequence > marks.getValue(producer)) {
-      marks.setValue(producer, sequence);
-    }
+  public long raiseProducerMark(long high, long low, long sequence) {
+    return tables.getMarks().raiseMark(high, low, sequence);
   }
 
   @Override
   public boolean hasDigestMarks() {
-    return DigestMarks.hasDigests(marks.getNewestRuns());
+    return tables.hasDigestMarks();
   }
 
   @Override
@@ -267,12 +233,12 @@ public final class SegmentedLog implements Log {
 
   @Override
   public byte[] readArchivedStream(long stream) {
-    return archivedStreams.getValue(stream);
+    return tables.readArchivedStream(stream);
   }
 
   @Override
   public void archiveStream(long stream, byte[] state) {
-    archivedStreams.setValue(stream, state);
+    tables.archiveStream(stream, state);
   }
 
   @Override
@@ -280,13 +246,13 @@ public final class SegmentedLog implements Log {
     long maxBytes = Math.clamp(budgetBytes / 16, allocator.getSegmentBytes(), MAX_REPLAY_BYTES);
     return checkpointer.isIdle()
         && (checkpointRequested
-            || Math.max(
-                    tail.getRecordCount(), marks.getDirtyCount() + archivedStreams.getDirtyCount())
+            || Math.max(tail.getRecordCount(), tables.countDirtyEntries())
                 >= config.checkpointRecordCount()
             || tail.getRecordBytes() >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
             // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
-            || ((tail.hasClosedSegment() || computeUnwrittenMarkBytes() > getNominalSegmentBytes())
+            || ((tail.hasClosedSegment()
+                    || tables.computeUnwrittenMarkBytes() > getNominalSegmentBytes())
                 && getAppendableBytes() < budgetBytes / 4));
   }
 
@@ -350,15 +316,14 @@ public final class SegmentedLog implements Log {
   @Override
   public void limitMergeSpace(long limitBytes) {
     mergeSpace.setLimitBytes(limitBytes);
-    marks.resumePostponedMerge();
+    tables.resumePostponedMerge();
   }
 
   @Override
   public boolean isFreeingSpace() {
     return (!checkpointer.isIdle() && !checkpointer.isPostponed())
         || isCheckpointDue()
-        || marks.isMerging()
-        || archivedStreams.isMerging()
+        || tables.isMerging()
         || allocator.getDeletingBytes() > 0;
   }
 
@@ -392,7 +357,7 @@ public final class SegmentedLog implements Log {
     allocator.setBudgetBytes(newBudgetBytes);
     // A segment can be freed only after it is sealed. A large spare must not count as free space.
     while (tail.getActive().capacity > 2L * allocator.getSegmentBytes()) {
-      sealActiveSegment();
+      appender.sealActiveSegment();
     }
     limitFreeFiles();
   }
@@ -463,7 +428,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public void setSegmentObserver(SegmentObserver newObserver) {
-    observer = newObserver;
+    appender.setObserver(newObserver);
     checkpointer.setObserver(newObserver);
     rewriter.setObserver(newObserver);
   }
@@ -492,26 +457,12 @@ public final class SegmentedLog implements Log {
   @Override
   public List<ProducerMark> readProducerMarks(
       long checkpoint, @Nullable ProducerId after, int limit) {
-    Iterator<Map.Entry<ProducerId, Long>> entries = marks.iterateAfter(checkpoint, after);
-    List<ProducerMark> page = new ArrayList<>();
-    while (page.size() < limit && entries.hasNext()) {
-      Map.Entry<ProducerId, Long> entry = entries.next();
-      page.add(new ProducerMark(entry.getKey(), entry.getValue()));
-    }
-    return page;
+    return tables.readProducerMarks(checkpoint, after, limit);
   }
 
   @Override
   public List<byte[]> readArchivedStreams(long checkpoint, long afterStream, int maxBytes) {
-    Iterator<Map.Entry<Long, byte[]>> entries =
-        archivedStreams.iterateAfter(checkpoint, afterStream);
-    List<byte[]> page = new ArrayList<>();
-    for (long byteCount = 0;
-        byteCount < maxBytes && entries.hasNext();
-        byteCount += page.getLast().length) {
-      page.add(entries.next().getValue());
-    }
-    return page;
+    return tables.readArchivedStreams(checkpoint, afterStream, maxBytes);
   }
 
   @Override
@@ -545,53 +496,6 @@ public final class SegmentedLog implements Log {
     bulkWriter.releaseBatches();
   }
 
-  /** Indexes the record at {@code offset}, which is in its file from {@code position} on. */
-  private void indexBatch(OpenSegment segment, int offset, Batch batch, long position) {
-    BatchHeader header = batch.header();
-    BatchLocation location =
-        new BatchLocation(
-            header.stream(),
-            header.firstSequence(),
-            header.computeLastSequence(),
-            segment.getId(),
-            offset + RecordHeader.BYTES,
-            batch.bytes().size(),
-            header.custodians().contains(parts.indexFiles().serverId()));
-    tail.addBatch(segment, location);
-    reader.addRecent(location, batch, position);
-    reader.evictRecent(committer.getWrittenPosition());
-    observer.onBatchAppended(location);
-  }
-
-  private static void requireValidLength(int length) {
-    if (length > RecordHeader.MAX_LENGTH) {
-      throw new IllegalArgumentException(
-          "record length " + length + " exceeds " + RecordHeader.MAX_LENGTH);
-    }
-  }
-
-  /** Makes the active segment one with space for a payload, and returns the record's size. */
-  private int reserveSpace(int length) {
-    requireValidLength(length);
-    int recordBytes = RecordHeader.computeRecordBytes(length);
-    OpenSegment active = tail.getActive();
-    if (recordBytes > active.getRemainingBytes()) {
-      if (!active.isEmpty()) {
-        sealActiveSegment();
-      }
-      tail.getActive().ensureRemaining(recordBytes);
-      allocator.prepare(tail.getActive());
-      limitFreeFiles();
-    }
-    return recordBytes;
-  }
-
-  private void sealActiveSegment() {
-    OpenSegment next = allocator.takeSpare();
-    committer.append(tail.getActive(), new GroupCommitter.SealPayload(next), RecordHeader.BYTES);
-    tail.addSegment(next);
-  }
-
   /** Keeps back one segment, because files grow a segment at a time and compaction copies one. */
   private long computeUnreservedBytes() {
     return budgetBytes
@@ -603,16 +507,17 @@ public final class SegmentedLog implements Log {
         - mergeSpace.getReservedBytes()
         - tail.computeReservedBytes()
         - bulkWriter.getReservedBytes()
-        - computeUnwrittenMarkBytes()
+        - tables.computeUnwrittenMarkBytes()
         - checkpointer.computeGrowthBytes()
         - allocator.sumSpareBytes(false)
         - allocator.getDeletingBytes()
         - allocator.getSegmentBytes();
   }
 
-  /** The marks need the space for their file, and as much again for its merge. */
-  private long computeUnwrittenMarkBytes() {
-    return 2 * MarkRun.computeFileBytes(marks.countUnwrittenEntries());
+  private boolean hasBulkSpace(long extraBytes) {
+    return !isDiskFull()
+        && getBudgetedAppendableBytes() - extraBytes
+            >= MIN_FREE_SEGMENTS_FOR_BULK * getNominalSegmentBytes();
   }
 
   private void limitFreeFiles() {
@@ -666,38 +571,8 @@ public final class SegmentedLog implements Log {
   private void onManifestChange(ManifestStore.Change change) {
     parts.index().update(change.removed(), change.added());
     parts.catalog().forgetReplacedFiles();
-    marks.removeRuns(change.garbage().keySet());
-    archivedStreams.removeRuns(change.garbage().keySet());
+    tables.removeRuns(change.garbage().keySet());
     change.garbage().forEach(allocator::releaseFile);
     limitFreeFiles();
-  }
-
-  private final class BulkTarget implements BulkWriter.Target {
-    @Override
-    public boolean hasBulkSpace(long extraBytes) {
-      return !isDiskFull()
-          && getBudgetedAppendableBytes() - extraBytes
-              >= MIN_FREE_SEGMENTS_FOR_BULK * getNominalSegmentBytes();
-    }
-
-    @Override
-    public void commitBulkBatches(OpenSegment segment, List<Batch> batches) {
-      int offset = segment.endOffset;
-      for (Batch batch : batches) {
-        indexBatch(segment, offset, batch, 0);
-        offset += RecordHeader.computeRecordBytes(batch.bytes().size());
-      }
-      GroupCommitter.BulkPayload commit =
-          new GroupCommitter.BulkPayload(segment.getId(), offset, offset - segment.endOffset);
-      tail.extendBulkSegment(segment, offset);
-      int recordBytes = reserveSpace(0);
-      committer.append(tail.getActive(), commit, recordBytes);
-      limitFreeFiles();
-    }
-
-    @Override
-    public void appendToMainSegment(Batch batch) {
-      appendBatch(batch);
-    }
   }
 }

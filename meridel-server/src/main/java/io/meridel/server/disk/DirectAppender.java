@@ -1,11 +1,11 @@
 package io.meridel.server.disk;
 
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import io.meridel.core.log.DiskException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

@@ -39,10 +39,10 @@ public final class FileDisk implements Disk, AutoCloseable {
   /**
    * Creates {@code directory} if needed and locks it.
    *
-   * @param directIo whether appends to the main segments bypass the page cache. That leaves memory to other programs and
-   *     gave a lower p99 for small commits. It is off by default because it wrote less on a fast
-   *     disk and makes backlog reads go to the device. Turn it on where memory is scarce, or where
-   *     LogBenchmark shows a gain (journal/log-writes.md).
+   * @param directIo whether appends to the main segments bypass the page cache. That leaves memory
+   *     to other programs and gave a lower p99 for small commits. It is off by default because it
+   *     wrote less on a fast disk and makes backlog reads go to the device. Turn it on where memory
+   *     is scarce, or where LogBenchmark shows a gain (journal/log-writes.md).
    * @param nodeThread runs the callbacks
    * @param failureHandler gets the first failure of a task, on that task's thread, and must stop
    *     the server. It must not wait for {@link #close}. No task starts or completes afterwards.

@@ -17,7 +17,8 @@ import java.util.SplittableRandom;
 
 /**
  * Measures the log by itself beside plain writes to the same file system. Arguments: a directory in
- * which to create temporary data, and {@code write}, {@code backlog}, {@code restart} or {@code marks}.
+ * which to create temporary data, and {@code write}, {@code backlog}, {@code restart} or {@code
+ * marks}.
  */
 final class LogBenchmark {
   private static final int BATCH_BYTES = 128 * 1024;
