@@ -19,3 +19,4 @@ None.
 ## Tests
 
 `DurableFailureScenarioTest.limitEndsTheCopiesOnFullServers`.
+On real processes, `DurableBacklogTest.limitEndsTheCopiesOnFullServers` fails with three and with four servers when the two new checks are removed.

@@ -19,3 +19,4 @@ None.
 ## Tests
 
 `DurableFailureScenarioTest.fullServerThatRestartsLetsItsAppAcknowledge`. The reproduction on real processes gets 45,000 of 45,000.
+`DurableBacklogTest.fullServerThatRestartsServesTheWholeBacklog` repeats it, and fails with four servers when the neighbour's answer is ignored.

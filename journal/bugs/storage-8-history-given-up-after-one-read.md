@@ -23,3 +23,4 @@ passes it.
 
 `ReadErrorScenarioTest.outageKeepsBacklogOfDurableSubscriptionThatNoPeerOffers` and `ioErrorsNeverTrimHistory` fail without the fix. On real processes,
 `DurableBacklogTest.failedReadOfTheScrubDiscardsNothingOfTheOnlyCopy` repeats the first case.
+With the second read, the proof of wrong bytes and the wait for subscriptions removed, that test fails.
