@@ -1,33 +1,98 @@
 package io.meridel.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable list of runs with no object for each run. It keeps its message count and its
- * encoding, so counting takes constant time and encoding is one copy. The encoding is that of a
- * derived list of records.
+ * An immutable list of runs that consists of its encoding, which is that of a derived list of
+ * records. Counting its messages takes constant time, encoding is one copy, and a {@link Cursor}
+ * allocates nothing for a run. Only {@link #get} builds an index.
  */
 public final class ProducerRuns extends AbstractList<ProducerRun> implements RandomAccess {
-  /** The fields of a run and its usual encoding. */
-  public static final int HEAP_BYTES_PER_RUN = 52;
+  /** The usual encoding of a run, and its entry in the index. */
+  public static final int HEAP_BYTES_PER_RUN = 24;
 
-  private static final int MIN_ENCODED_RUN_BYTES = 2 * Long.BYTES + 2;
-  private static final int HIGH = 0;
-  private static final int LOW = 1;
-  private static final int FIRST_SEQUENCE = 2;
-  private static final int COUNT = 3;
-  private static final int FIELD_COUNT = 4;
+  private static final int ID_BYTES = 2 * Long.BYTES;
+  private static final int MIN_ENCODED_RUN_BYTES = ID_BYTES + 2;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final long[] fields;
   private final byte[] encoded;
+  private final int firstRunOffset;
+  private final int runCount;
   private final int messageCount;
+  private volatile int @Nullable [] runOffsets;
 
-  private ProducerRuns(long[] fields, byte[] encoded, int messageCount) {
-    this.fields = fields;
+  /** Visits the runs in order. The getters describe the run that {@link #advance} has reached. */
+  public static final class Cursor {
+    private final byte[] encoded;
+    private int offset;
+    private long producerHigh;
+    private long producerLow;
+    private long firstSequence;
+    private int count;
+
+    private Cursor(byte[] encoded, int offset) {
+      this.encoded = encoded;
+      this.offset = offset;
+    }
+
+    /** Moves to the next run, and returns false if there is none. */
+    public boolean advance() {
+      if (offset == encoded.length) {
+        return false;
+      }
+      producerHigh = (long) LONG_VIEW.get(encoded, offset);
+      producerLow = (long) LONG_VIEW.get(encoded, offset + Long.BYTES);
+      offset += ID_BYTES;
+      firstSequence = readVarint();
+      count = (int) readVarint();
+      return true;
+    }
+
+    public long getProducerHigh() {
+      return producerHigh;
+    }
+
+    public long getProducerLow() {
+      return producerLow;
+    }
+
+    public long getFirstSequence() {
+      return firstSequence;
+    }
+
+    public int getCount() {
+      return count;
+    }
+
+    public ProducerRun createRun() {
+      return new ProducerRun(new ProducerId(producerHigh, producerLow), firstSequence, count);
+    }
+
+    /** Needs no checks, since {@link ProducerRuns#read} has validated the encoding. */
+    private long readVarint() {
+      long value = 0;
+      for (int shift = 0; ; shift += 7) {
+        byte next = encoded[offset++];
+        value |= (next & 0x7FL) << shift;
+        if (next >= 0) {
+          return value;
+        }
+      }
+    }
+  }
+
+  private ProducerRuns(byte[] encoded, int firstRunOffset, int runCount, int messageCount) {
     this.encoded = encoded;
+    this.firstRunOffset = firstRunOffset;
+    this.runCount = runCount;
     this.messageCount = messageCount;
   }
 
@@ -48,25 +113,24 @@ public final class ProducerRuns extends AbstractList<ProducerRun> implements Ran
 
   static ProducerRuns read(WireReader reader) {
     int startPosition = reader.getPosition();
-    long[] fields = new long[reader.readCount(MIN_ENCODED_RUN_BYTES) * FIELD_COUNT];
+    int runCount = reader.readCount(MIN_ENCODED_RUN_BYTES);
+    int firstRunOffset = reader.getPosition() - startPosition;
     long messageCount = 0;
-    for (int offset = 0; offset < fields.length; offset += FIELD_COUNT) {
-      fields[offset + HIGH] = reader.readFixedLong();
-      fields[offset + LOW] = reader.readFixedLong();
+    for (int index = 0; index < runCount; index++) {
+      reader.skipBytes(ID_BYTES);
       long firstSequence = reader.readVarint();
       int count = reader.readInt();
       if (!ProducerRun.isValid(firstSequence, count)) {
         throw new MalformedDataException(ProducerRun.describeInvalid(firstSequence, count));
       }
-      fields[offset + FIRST_SEQUENCE] = firstSequence;
-      fields[offset + COUNT] = count;
       messageCount += count;
     }
     if (messageCount > Integer.MAX_VALUE) {
       throw new MalformedDataException(
           "the runs have " + messageCount + " messages, more than " + Integer.MAX_VALUE);
     }
-    return new ProducerRuns(fields, reader.copyBytesSince(startPosition), (int) messageCount);
+    return new ProducerRuns(
+        reader.copyBytesSince(startPosition), firstRunOffset, runCount, (int) messageCount);
   }
 
   void write(WireWriter writer) {
@@ -77,34 +141,34 @@ public final class ProducerRuns extends AbstractList<ProducerRun> implements Ran
     return messageCount;
   }
 
-  /** Returns the high half of a run's producer id. These accessors allocate nothing. */
-  public long getProducerHigh(int index) {
-    return fields[index * FIELD_COUNT + HIGH];
-  }
-
-  public long getProducerLow(int index) {
-    return fields[index * FIELD_COUNT + LOW];
-  }
-
-  public long getFirstSequence(int index) {
-    return fields[index * FIELD_COUNT + FIRST_SEQUENCE];
-  }
-
-  public int getCount(int index) {
-    return (int) fields[index * FIELD_COUNT + COUNT];
+  public Cursor createCursor() {
+    return new Cursor(encoded, firstRunOffset);
   }
 
   @Override
   public ProducerRun get(int index) {
-    int offset = Objects.checkIndex(index, size()) * FIELD_COUNT;
-    return new ProducerRun(
-        new ProducerId(fields[offset + HIGH], fields[offset + LOW]),
-        fields[offset + FIRST_SEQUENCE],
-        (int) fields[offset + COUNT]);
+    Objects.checkIndex(index, runCount);
+    Cursor cursor = new Cursor(encoded, index == 0 ? firstRunOffset : getRunOffsets()[index]);
+    cursor.advance();
+    return cursor.createRun();
   }
 
   @Override
   public int size() {
-    return fields.length / FIELD_COUNT;
+    return runCount;
+  }
+
+  private int[] getRunOffsets() {
+    int[] offsets = runOffsets;
+    if (offsets == null) {
+      offsets = new int[runCount];
+      Cursor cursor = createCursor();
+      for (int index = 0; index < runCount; index++) {
+        offsets[index] = cursor.offset;
+        cursor.advance();
+      }
+      runOffsets = offsets;
+    }
+    return offsets;
   }
 }

@@ -74,6 +74,11 @@ public final class WireReader {
     return attachment;
   }
 
+  void skipBytes(int length) {
+    requireBytes(length);
+    buffer.position(buffer.position() + length);
+  }
+
   int getPosition() {
     return buffer.position();
   }

@@ -26,24 +26,24 @@ final class ProducerMarks {
    * were delivered earlier, or an empty list if none was.
    */
   List<Integer> raiseMarks(List<ProducerRun> producerRuns, String site) {
-    ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
+    ProducerRuns.Cursor run = ProducerRuns.copyOf(producerRuns).createCursor();
     List<Integer> duplicateCounts = List.of();
-    for (int index = 0, runCount = runs.size(); index < runCount; index++) {
-      long firstSequence = runs.getFirstSequence(index);
-      int count = runs.getCount(index);
-      long low = runs.getProducerLow(index);
+    for (int index = 0; run.advance(); index++) {
+      long firstSequence = run.getFirstSequence();
+      int count = run.getCount();
+      long low = run.getProducerLow();
       long mark;
       if (NamedIds.hasNameTag(low)) {
-        mark = raiseNamedMark(runs.get(index), site);
+        mark = raiseNamedMark(run.createRun(), site);
       } else {
-        mark = log.raiseProducerMark(runs.getProducerHigh(index), low, firstSequence + count - 1);
+        mark = log.raiseProducerMark(run.getProducerHigh(), low, firstSequence + count - 1);
         if (mark + 1 < firstSequence) {
-          counts.addGap(runs.get(index).producer(), mark + 1, firstSequence - 1);
+          counts.addGap(run.createRun().producer(), mark + 1, firstSequence - 1);
         }
       }
       if (mark >= firstSequence) {
         if (duplicateCounts.isEmpty()) {
-          duplicateCounts = new ArrayList<>(Collections.nCopies(runCount, 0));
+          duplicateCounts = new ArrayList<>(Collections.nCopies(producerRuns.size(), 0));
         }
         duplicateCounts.set(index, (int) Math.min(count, mark - firstSequence + 1));
       }
