@@ -2,6 +2,7 @@ package io.meridel.benchmarks;
 
 import io.meridel.benchmarks.clients.ClientsCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
+import io.meridel.benchmarks.merge.ReplayCommand;
 import io.meridel.benchmarks.subscribers.SubscribersCommand;
 import io.meridel.command.CommandException;
 import io.meridel.command.CommandLines;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Spec;
     usageHelpWidth = 100,
     subcommands = {
       MergeCommand.class,
+      ReplayCommand.class,
       ClientsCommand.class,
       SubscribersCommand.class,
       RetainedCommand.class,

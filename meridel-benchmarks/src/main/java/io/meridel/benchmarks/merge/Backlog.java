@@ -94,6 +94,10 @@ final class Backlog {
     return streams.size();
   }
 
+  boolean isOnlyAtCustodians() {
+    return isOnlyAtCustodians;
+  }
+
   int getRoundCount() {
     return roundCount;
   }

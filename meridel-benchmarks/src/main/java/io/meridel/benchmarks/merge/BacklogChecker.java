@@ -1,10 +1,13 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.checker.Stamp;
+import io.meridel.command.CommandException;
+import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.workload.PayloadReader;
 import io.meridel.wire.message.MessageId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +81,7 @@ final class BacklogChecker {
   }
 
   /** Returns false if the message is not of this backlog. */
-  boolean checkMessage(MessageId id, ByteBuffer payload) {
+  private boolean checkMessage(MessageId id, ByteBuffer payload) {
     int streamIndex = backlog.findStreamIndex(id.producer());
     if (streamIndex < 0) {
       return false;
@@ -101,13 +104,30 @@ final class BacklogChecker {
     return true;
   }
 
+  /** Returns the receiver of a subscription that must get nothing but this checker's matches. */
+  Driver.Receiver createReceiver() {
+    return createReceiver((_, delivery) -> reportViolation("unmatched " + delivery.getSubject()));
+  }
+
+  /** Returns a receiver that passes the messages outside the backlog to {@code otherReceiver}. */
+  Driver.Receiver createReceiver(Driver.Receiver otherReceiver) {
+    return (payload, delivery) -> {
+      if (!checkMessage(Objects.requireNonNull(delivery.getMessageId()), payload)) {
+        otherReceiver.onMessage(payload, delivery);
+      }
+    };
+  }
+
+  /** Throws if the subscriber at {@code server} has received a wrong message. */
+  void requireNoViolation(String server) {
+    if (firstViolation != null) {
+      throw new CommandException(server + " delivered " + firstViolation);
+    }
+  }
+
   /** Returns the fraction of its matches that the subscriber lacks. */
   double getRemainingFraction() {
     return (double) remainingCount.get() / Math.max(1, matchCount);
-  }
-
-  @Nullable String getFirstViolation() {
-    return firstViolation;
   }
 
   private void checkDependencies(int streamIndex, MessageId id) {
@@ -123,7 +143,7 @@ final class BacklogChecker {
     }
   }
 
-  void reportViolation(String description) {
+  private void reportViolation(String description) {
     if (firstViolation == null) {
       firstViolation = description;
     }

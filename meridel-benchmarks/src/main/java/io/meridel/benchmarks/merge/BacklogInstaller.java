@@ -72,7 +72,7 @@ final class BacklogInstaller {
                     && status.path("deliveredCount").asLong() >= messageCount);
     if (!lateServers.isEmpty()) {
       throw new CommandException(
-          lateServers + " did not recover their own backlog within " + DELIVERY_TIMEOUT);
+          lateServers + " did not deliver their own backlog within " + DELIVERY_TIMEOUT);
     }
     cluster.waitForView(names, DELIVERY_TIMEOUT);
     return messageBytes;

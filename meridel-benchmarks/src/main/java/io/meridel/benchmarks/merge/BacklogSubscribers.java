@@ -1,7 +1,6 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.client.SubscriptionOptions;
-import io.meridel.command.CommandException;
 import io.meridel.loadgen.MeridelDriver;
 import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
@@ -50,17 +49,14 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
               ? BacklogChecker.createForAll(backlog, readers.get())
               : BacklogChecker.createForEnds(backlog, readers.get());
       List<BacklogChecker> checkers = new ArrayList<>(List.of(load));
-      for (int key :
-          random.ints(0, BatchBodies.KEY_COUNT).distinct().limit(shape.filteredCount()).toArray()) {
+      for (int key : BatchBodies.drawKeys(shape.filteredCount(), random)) {
         BacklogChecker checker = BacklogChecker.createForKey(backlog, readers.get(), key);
         checkers.add(checker);
-        Receiver rejecter =
-            (_, delivery) -> checker.reportViolation(delivery.getSubject() + " for key " + key);
         filteredSubscriptions.add(
             driver.subscribeWith(
                 serverIndex,
                 new SubscriptionOptions().startAtLatest().addFilter(BatchBodies.formatFilter(key)),
-                createReceiver(checker, rejecter)));
+                checker.createReceiver()));
       }
       checkersByServer.put(serverIndex, new ServerCheckers(isFull, load, checkers));
     }
@@ -90,16 +86,9 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
   /** Throws if a subscriber has received a wrong message. */
   void requireNoViolation() {
     checkersByServer.forEach(
-        (serverIndex, checkers) -> {
-          for (BacklogChecker checker : checkers.all) {
-            if (checker.getFirstViolation() != null) {
-              throw new CommandException(
-                  plan.servers().get(serverIndex).id()
-                      + " delivered "
-                      + checker.getFirstViolation());
-            }
-          }
-        });
+        (serverIndex, checkers) ->
+            checkers.all.forEach(
+                checker -> checker.requireNoViolation(plan.servers().get(serverIndex).id())));
   }
 
   @Override
@@ -118,7 +107,7 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
     return driver.subscribeWith(
         serverIndex,
         checkers.isFull ? options : options.addFilter(BatchBodies.LIVE_FILTER),
-        createReceiver(checkers.load, receivers.get()));
+        checkers.load.createReceiver(receivers.get()));
   }
 
   @Override
@@ -129,13 +118,5 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
   @Override
   public void close() {
     filteredSubscriptions.forEach(Resource::close);
-  }
-
-  private static Receiver createReceiver(BacklogChecker checker, Receiver otherReceiver) {
-    return (payload, delivery) -> {
-      if (!checker.checkMessage(Objects.requireNonNull(delivery.getMessageId()), payload)) {
-        otherReceiver.onMessage(payload, delivery);
-      }
-    };
   }
 }

@@ -25,8 +25,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends a backlog to the log of a stopped server. The server then has delivered all of it, keeps
- * its own share of the batches, and has trimmed its history, as after a long split.
+ * Appends a backlog to the log of a stopped server. If that gets all batches, it delivers them at
+ * its next start. Otherwise its log says that it has delivered them and trimmed its history, as
+ * after a long split.
  */
 final class BacklogWriter implements Log.Replay, Log.Listener {
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
@@ -64,7 +65,7 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
             messageCount += header.countMessages();
           }
         }
-        if (round + 1 == backlog.getRoundCount()) {
+        if (round + 1 == backlog.getRoundCount() && backlog.isOnlyAtCustodians()) {
           appendDelivery(log, backlog);
         }
         log.commit();

@@ -78,6 +78,11 @@ final class BatchBodies {
     return formatSubject(key, "+");
   }
 
+  /** Returns {@code count} distinct keys, of at most {@link #KEY_COUNT}. */
+  static int[] drawKeys(int count, SplittableRandom random) {
+    return random.ints(0, KEY_COUNT).distinct().limit(count).toArray();
+  }
+
   ByteBuffer getBody(long bodyIndex) {
     return bodies.get((int) (bodyIndex % bodies.size())).duplicate();
   }

@@ -39,6 +39,11 @@ import picocli.CommandLine.Spec;
     name = "merge",
     description = "Split a cluster, build a backlog on each side, and heal it under live traffic.")
 public final class MergeCommand implements Callable<Integer> {
+  static final int RAILWAY_STREAM_COUNT = 28;
+
+  /** With the messages that exceed it, a batch has about 60 of the default sizes. */
+  static final int RAILWAY_BATCH_KIB = 112;
+
   private static final int DRAIN_SECONDS = 60;
   private static final int MAX_BATCH_KIB = 512;
 
@@ -48,8 +53,8 @@ public final class MergeCommand implements Callable<Integer> {
           Map.entry("--messages", 40_000_000L),
           Map.entry("--payload", Workload.PayloadKind.JSON),
           Map.entry("--rtt", Duration.ofMillis(80)),
-          Map.entry("--streams", 28),
-          Map.entry("--batch-kib", 112),
+          Map.entry("--streams", RAILWAY_STREAM_COUNT),
+          Map.entry("--batch-kib", RAILWAY_BATCH_KIB),
           Map.entry("--custody-chunk", ByteSize.parse("64MiB")),
           Map.entry("--one-way", true),
           Map.entry("--sources-per-site", 4),
