@@ -43,6 +43,9 @@ public interface Node {
   /** Returns whether the last cycle left backlog to the next, which should then start at once. */
   boolean hasDeferredBacklog();
 
+  /** Returns the part, from 0 to 1, of a wait between cycles that the present load justifies. */
+  double getBatchingFactor();
+
   /** Returns the random id of this start of the server, which the transport tells each peer. */
   long getIncarnation();
 

@@ -118,7 +118,13 @@ public final class ProtocolNode implements Node {
     return parts.deliverer.hasDeferredBacklog();
   }
 
+  @Override
+  public double getBatchingFactor() {
+    return context.getBatchingFactor().get();
+  }
+
   private void tick() {
+    context.getBatchingFactor().recordSample(parts.counts.getDeliveredCount(), context.getNow());
     parts.syncQueue.tick();
     parts.links.tick(describeState());
     parts.links.pollReconnectedPeers().forEach(peer -> onConnectionLost(peer.getInfo()));

@@ -22,6 +22,7 @@ public final class Context {
   private final RandomGenerator random;
   private final NodeListener listener;
   private final LoadSignals load = new LoadSignals();
+  private final BatchingFactor batchingFactor = new BatchingFactor();
   private final LatencyHistogram storeLatency = new LatencyHistogram();
   private final LatencyHistogram deliveryLatency = new LatencyHistogram();
   private final long originMicros;
@@ -113,6 +114,10 @@ public final class Context {
 
   public LoadSignals getLoad() {
     return load;
+  }
+
+  public BatchingFactor getBatchingFactor() {
+    return batchingFactor;
   }
 
   /** Returns the times from the arrival of a client's message to its acknowledgement. */

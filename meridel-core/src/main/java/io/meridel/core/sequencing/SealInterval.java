@@ -15,7 +15,7 @@ final class SealInterval {
   private static final long MICROS_PER_SERVER = 50;
   private static final long MICROS_PER_REMOTE_STREAM = 3 * MILLISECOND;
 
-  /** Also the shortest interval, which is that of a single stream. */
+  /** Also the interval of a single busy stream. */
   private static final long MICROS_PER_LOCAL_STREAM = 2 * MILLISECOND;
 
   /** Many side streams can be open at once. */
@@ -26,14 +26,14 @@ final class SealInterval {
   /** The streams of a small site, which keeps the shortest interval. */
   private static final int FREE_LOCAL_STREAMS = 4;
 
-  private final long minMicros;
+  private final boolean sideStream;
   private final LongPredicate isLocalStream;
   private Frontier sample = Frontier.EMPTY;
   private long sampledAt;
   private long activityMicros;
 
   SealInterval(boolean sideStream, LongPredicate isLocalStream) {
-    this.minMicros = sideStream ? MIN_SIDE_STREAM_MICROS : MICROS_PER_LOCAL_STREAM;
+    this.sideStream = sideStream;
     this.isLocalStream = isLocalStream;
   }
 
@@ -52,7 +52,8 @@ final class SealInterval {
     sampledAt = now;
   }
 
-  long computeMicros(int serverCount) {
+  long computeMicros(int serverCount, double batchingFactor) {
+    long minMicros = sideStream ? MIN_SIDE_STREAM_MICROS : (long) (batchingFactor * MICROS_PER_LOCAL_STREAM);
     return Math.clamp(
         Math.max(serverCount * MICROS_PER_SERVER, activityMicros), minMicros, MAX_MICROS);
   }

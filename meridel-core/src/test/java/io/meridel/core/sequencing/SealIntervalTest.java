@@ -24,7 +24,13 @@ final class SealIntervalTest {
 
   @Test
   void largeClusterHasALongerIntervalWhileItIsIdle() {
-    assertThat(interval.computeMicros(320)).isEqualTo(16 * MILLISECOND);
+    assertThat(interval.computeMicros(320, 0)).isEqualTo(16 * MILLISECOND);
+  }
+
+  @Test
+  void smallClusterWaitsInProportionToItsLoad() {
+    assertThat(interval.computeMicros(3, 0)).isEqualTo(150);
+    assertThat(interval.computeMicros(3, 0.5)).isEqualTo(MILLISECOND);
   }
 
   /** Advances that many streams, and returns the interval in milliseconds. */
@@ -34,6 +40,6 @@ final class SealIntervalTest {
       dependencies = dependencies.advance(FIRST_REMOTE_STREAM + index, now);
     }
     interval.sampleActivity(dependencies, now);
-    return interval.computeMicros(10) / MILLISECOND;
+    return interval.computeMicros(10, 1) / MILLISECOND;
   }
 }

@@ -33,7 +33,7 @@ final class CycleModerator {
   private static final int BURST_CYCLE_COUNT = 16;
 
   private final long minIntervalMicros;
-  private long intervalMicros;
+  private long loadIntervalMicros;
   private long nextCycleMicros;
   private long sampledMicros;
   private long sampledBytes;
@@ -41,7 +41,6 @@ final class CycleModerator {
 
   CycleModerator(long minIntervalMicros) {
     this.minIntervalMicros = minIntervalMicros;
-    this.intervalMicros = minIntervalMicros;
   }
 
   /**
@@ -66,18 +65,22 @@ final class CycleModerator {
                 - wakeUpLatencyMicros);
   }
 
-  /** Notes the end of a cycle and the log's total bytes. Returns the delay of the next cycle. */
-  long finishCycle(long nowMicros, long appendedBytes) {
+  /**
+   * Notes the end of a cycle and the total bytes of the log. Returns the delay of the next cycle.
+   * {@code batchingFactor} scales the shortest interval.
+   */
+  long finishCycle(long nowMicros, long appendedBytes, double batchingFactor) {
     if (nowMicros - sampledMicros >= RATE_SAMPLE_MICROS) {
       long bytesPerSecond =
           (appendedBytes - sampledBytes) * 1_000_000 / (nowMicros - sampledMicros);
-      intervalMicros =
+      loadIntervalMicros =
           Math.max(
-              Math.max(minIntervalMicros, computeContendedIntervalMicros(bytesPerSecond)),
+              computeContendedIntervalMicros(bytesPerSecond),
               Math.min(MAX_TRAFFIC_INTERVAL_MICROS, bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO));
       sampledMicros = nowMicros;
       sampledBytes = appendedBytes;
     }
+    long intervalMicros = Math.max(loadIntervalMicros, (long) (batchingFactor * minIntervalMicros));
     nextCycleMicros =
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;

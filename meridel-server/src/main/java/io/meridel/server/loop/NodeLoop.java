@@ -215,7 +215,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
       started.complete(node);
       while (!closed) {
         long deadlineMicros = runCycle(node);
-        moderateCycleRate();
+        moderateCycleRate(node);
         serveSocketsUntil(deadlineMicros);
       }
     } catch (Throwable error) {
@@ -247,9 +247,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
     return deadlineMicros;
   }
 
-  private void moderateCycleRate() {
+  private void moderateCycleRate(Node node) {
     long nowMicros = getMonotonicMicros();
-    long delayMicros = moderator.finishCycle(nowMicros, appendedBytes.getAsLong());
+    long delayMicros = moderator.finishCycle(nowMicros, appendedBytes.getAsLong(), node.getBatchingFactor());
     if (delayMicros > 0 && !backlogged) {
       LockSupport.parkNanos(nanosPerMicro * delayMicros);
       moderator.recordWakeUpLatency(getMonotonicMicros() - nowMicros - delayMicros);

@@ -58,9 +58,17 @@ final class CycleModeratorTest {
   void doesNotDelayTheFirstCyclesAfterAPause() {
     runCyclesForOneSecond(2000);
     for (int count = 0; count < 16; count++) {
-      assertThat(moderator.finishCycle(nowMicros + 100_000, appendedBytes)).isZero();
+      assertThat(moderator.finishCycle(nowMicros + 100_000, appendedBytes, 1)).isZero();
     }
-    assertThat(moderator.finishCycle(nowMicros + 100_000, appendedBytes)).isPositive();
+    assertThat(moderator.finishCycle(nowMicros + 100_000, appendedBytes, 1)).isPositive();
+  }
+
+  @Test
+  void doesNotDelayTheCyclesOfALonePublisher() {
+    for (int count = 0; count < 10_000; count++) {
+      nowMicros += 150;
+      assertThat(moderator.finishCycle(nowMicros, 0, 0.2)).isZero();
+    }
   }
 
   private long runCyclesForOneSecond(long bytesPerMicro) {
@@ -73,7 +81,7 @@ final class CycleModeratorTest {
     for (long endMicros = nowMicros + durationMicros;
         nowMicros < endMicros;
         nowMicros += delayMicros) {
-      delayMicros = moderator.finishCycle(nowMicros, appendedBytes);
+      delayMicros = moderator.finishCycle(nowMicros, appendedBytes, 1);
       appendedBytes += delayMicros * bytesPerMicro;
       moderator.recordWakeUpLatency(wakeUpLatencyMicros);
     }

@@ -160,6 +160,7 @@ public final class FakeNode {
                   case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
                   case "hasDeliveredRuns", "hasDeferredBacklog" -> false;
                   case "isServing" -> true;
+case "getBatchingFactor" -> 1.0;
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)
