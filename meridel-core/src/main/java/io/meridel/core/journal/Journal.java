@@ -32,7 +32,7 @@ public final class Journal {
   private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
   private final ExposureTimes exposureTimes = new ExposureTimes();
   private JournalPosition head = JournalPosition.INITIAL;
-  private JournalPosition durableHead = JournalPosition.INITIAL;
+  private volatile JournalPosition durableHead = JournalPosition.INITIAL;
   private long durableEnd;
   private long historyStart;
 
@@ -47,7 +47,7 @@ public final class Journal {
     return head;
   }
 
-  /** Returns the position at {@link #getDurableEnd}. */
+  /** Returns the position at {@link #getDurableEnd}. Thread-safe. */
   public JournalPosition getDurableHead() {
     return durableHead;
   }

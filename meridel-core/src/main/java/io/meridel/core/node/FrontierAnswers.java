@@ -1,16 +1,34 @@
 package io.meridel.core.node;
 
+import org.jspecify.annotations.Nullable;
+
+import io.meridel.wire.Frontier;
+
 import io.meridel.wire.client.ClientFrame.GetFrontier;
 import io.meridel.wire.client.ServerFrame.SessionFrontier;
 import java.util.function.Consumer;
 
-/** Answers a publishing client's frontier query, on the node's thread. */
+/** Answers a publishing client's frontier query. */
 public final class FrontierAnswers {
   private FrontierAnswers() {}
 
-  /** {@code onWaiting} runs several times a second until {@code callback} does. */
+  /** Returns the answer, or null if it needs {@link #answerQuery}. Thread-safe. */
+  public static @Nullable SessionFrontier findImmediateAnswer(Node node, GetFrontier query) {
+    Frontier frontier =
+        query.previousServers().isEmpty() && query.subjectHashes().isEmpty()
+            ? node.findServingFrontier()
+            : null;
+    return frontier == null ? null : new SessionFrontier(query.session(), frontier, true);
+  }
+
+  /** Answers on the thread of {@code node}. {@code onWaiting} runs several times a second until {@code callback} does. */
   public static void answerQuery(
       Node node, GetFrontier query, Runnable onWaiting, Consumer<SessionFrontier> callback) {
+    SessionFrontier immediate = findImmediateAnswer(node, query);
+    if (immediate != null) {
+      callback.accept(immediate);
+      return;
+    }
     Runnable answerAtOnce =
         () ->
             callback.accept(

@@ -81,6 +81,12 @@ public interface Node {
   /** Returns whether this server has caught up, and the members list it. */
   boolean isServing();
 
+  /**
+   * Returns {@link #getDelivered}, or null unless this server is serving. It covers every message
+   * that a client of this server has received or had acknowledged, apart from held ones. Thread-safe.
+   */
+  @Nullable Frontier findServingFrontier();
+
   /** Returns {@link #captureFrontier}, or null while this server is catching up. */
   @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
 

@@ -1,5 +1,7 @@
 package io.meridel.core.node;
 
+import io.meridel.core.Rule;
+
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.Network;
 import io.meridel.core.NodeConfig;
@@ -52,6 +54,7 @@ public final class ProtocolNode implements Node {
   private final StatusReporter statusReporter;
   private final long incarnation;
   private long nextTickAt;
+  private volatile boolean servingAfterLastCycle;
 
   /** Recovers from {@code log}. {@code monotonicMicros} is the clock of {@link #setTime}. */
   public ProtocolNode(
@@ -110,6 +113,7 @@ public final class ProtocolNode implements Node {
     parts.readiness.setRestoringRetained(parts.retained.isRestoring());
     parts.retention.runCycle();
     context.getLog().commit();
+    servingAfterLastCycle = isServing();
     return context.getExternalDeadline();
   }
 
@@ -294,6 +298,12 @@ public final class ProtocolNode implements Node {
     return parts.readiness.isReady()
         && parts.readiness.isListed()
         && !parts.roster.isRetired(parts.context.getSelfId());
+  }
+
+  @Override
+  public @Nullable Frontier findServingFrontier() {
+    boolean followsRules = context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY) && context.isEnabled(Rule.DEPEND_ONLY_ON_TWO_COPIES);
+    return servingAfterLastCycle && followsRules ? getDelivered() : null;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.meridel.server.loop;
 
+import io.meridel.core.link.Links;
+
 import io.meridel.core.NodeListener;
 import io.meridel.core.node.Node;
 import io.meridel.server.config.LocalConfig;
@@ -196,6 +198,11 @@ public final class NodeLoop implements Executor, AutoCloseable {
   /** Returns the time since a cycle last started, at most 1 s when idle and 0 before the first. */
   public Duration getTimeSinceCycle() {
     return Duration.ofNanos(cycleCount == 0 ? 0 : 1000 * (getUptimeMicros() - lastCycleMicros));
+  }
+
+  /** Returns whether a cycle has started within two of the ticks that even an idle node runs. */
+  public boolean hasCycledRecently() {
+    return cycleCount > 0 && getUptimeMicros() - lastCycleMicros < 2 * Links.TICK_INTERVAL;
   }
 
   /** Runs the tasks that are already queued and one more cycle, and then ends the thread. */

@@ -121,8 +121,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else if (frame instanceof ClientFrame.ResendRetained resend) {
       selectSession(session, resend.session()).markNextRunResent(resend.firstToken());
     } else if (frame instanceof ClientFrame.Ping) {
-      client.recordRequest();
-      client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));
+      answerPing();
     } else {
       session.requests.handleFrame(frame);
     }
@@ -229,11 +228,27 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
             SessionConfig.PUBLISH_WINDOW_BYTES));
   }
 
+  /** A pong states that the node runs, so that clients leave a server whose node has stopped. */
+  private void answerPing() {
+    if (services.getLoop().hasCycledRecently()) {
+      output.send(new ServerFrame.Pong());
+    } else {
+      client.recordRequest();
+      client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));
+    }
+  }
+
   private void answerFrontierQuery(ClientFrame.GetFrontier query) {
+    NodeLoop loop = services.getLoop();
+    ServerFrame immediate =
+        loop.hasCycledRecently() ? FrontierAnswers.findImmediateAnswer(loop.getNode(), query) : null;
+    if (immediate != null) {
+      output.send(immediate);
+      return;
+    }
     SessionException.checkLimit(
         "pending frontier queries in a connection", ++frontierQueryCount, MAX_FRONTIER_QUERIES);
     Executor executor = client.getChannel().eventLoop();
-    NodeLoop loop = services.getLoop();
     // The query precedes the node's queued runs, since a publisher waits for it.
     loop.executeControl(
         () ->

@@ -36,6 +36,9 @@ class NodeLoopTest {
               if (method.getName().equals("setTime")) {
                 clockUpdateCount.incrementAndGet();
               }
+              if (method.getReturnType() == double.class) {
+ return 1.0;
+}
               return method.getReturnType() == boolean.class ? (Object) false : Long.MAX_VALUE;
             });
   }

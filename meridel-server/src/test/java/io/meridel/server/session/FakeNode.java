@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * A node with one stream, which stores and delivers each run as one batch. It is confined to the
  * loop's thread. Batch reads complete later and in random order, as reads from a disk do.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the thread of the node writes lastSequence.
 public final class FakeNode {
   public static final long STREAM = 7;
 
@@ -90,7 +91,7 @@ public final class FakeNode {
   private final FakeSessionEnvironment sessionEnvironment = new FakeSessionEnvironment();
   private final Random random = new Random(1);
   private boolean writesPaused;
-  private long lastSequence;
+  private volatile long lastSequence;
 
   /** A run, the token that it was published with, and a copy of its block. */
   public record StoredRun(ProducerRun run, Frontier token, SharedBuffer block) {}
@@ -157,7 +158,7 @@ public final class FakeNode {
                     sessionEnvironment.runCycle(loop.getMonotonicMicros());
                     yield Long.MAX_VALUE;
                   }
-                  case "captureFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
+                  case "captureFrontier", "findServingFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
                   case "hasDeliveredRuns", "hasDeferredBacklog" -> false;
                   case "isServing" -> true;
 case "getBatchingFactor" -> 1.0;

@@ -1,5 +1,7 @@
 package io.meridel.server.session;
 
+import io.meridel.wire.PreviousServers;
+
 import static io.meridel.server.session.RawClient.createHello;
 import static io.meridel.server.session.RawClient.createPublish;
 import static io.meridel.server.session.RawClient.createSubscribe;
@@ -207,7 +209,7 @@ class NativeProtocolTest {
   }
 
   @Test
-  void pongWaitsForTheNodeThread() throws IOException {
+  void pongAndFrontierWaitForANodeThreadThatHasStopped() throws IOException {
     RawClient client = RawClient.connect(server, "");
     CompletableFuture<Void> unblocked = new CompletableFuture<>();
     CompletableFuture<Void> blocked = new CompletableFuture<>();
@@ -221,13 +223,26 @@ class NativeProtocolTest {
             });
     // A pong can overtake a task that is only queued.
     blocked.join();
-    client.send(new ClientFrame.Ping(), new ClientFrame.GetStatus(1));
+    server.waitUntil("the node is late", () -> !server.getServices().getLoop().hasCycledRecently());
+    client.send(new ClientFrame.Ping(), new ClientFrame.GetFrontier(1, List.of(), PreviousServers.NONE), new ClientFrame.GetStatus(1));
     try {
       client.receive(ServerFrame.Json.class);
     } finally {
       unblocked.complete(null);
     }
     client.receive(ServerFrame.Pong.class);
+    client.receive(ServerFrame.SessionFrontier.class);
+  }
+
+  @Test
+  void frontierCoversEachMessageThatTheServerHasDelivered() throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      server.deliver("hold");
+      client.send(new ClientFrame.GetFrontier(1, List.of(), PreviousServers.NONE));
+      assertThat(client.receive(ServerFrame.SessionFrontier.class))
+          .isEqualTo(new ServerFrame.SessionFrontier(1, Frontier.of(FakeNode.STREAM, sequence), true));
+    }
   }
 
   @Test
