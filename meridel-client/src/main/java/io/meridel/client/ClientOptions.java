@@ -132,7 +132,8 @@ public final class ClientOptions {
   }
 
   /**
-   * Creates the I/O and callback threads. Pass a virtual thread factory for many clients in a JVM.
+   * Creates the threads that connect and run callbacks. Pass a virtual thread factory for many
+   * clients in a JVM.
    */
   public ClientOptions setThreadFactory(ThreadFactory threadFactory) {
     this.threadFactory = threadFactory;

@@ -32,9 +32,9 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a client connected to one of its servers. Its thread connects, reads, and fails over. It
- * returns to the first server when that has recovered, so that clients stay spread as they were
- * configured.
+ * Keeps a client connected to one of its servers. Its thread connects, and fails over when the
+ * connection ends. It returns to the first server when that has recovered, so that clients stay
+ * spread as they were configured.
  */
 final class ConnectionManager {
   /** The reason of a close after which the next connection goes to the same server. */
@@ -231,29 +231,26 @@ final class ConnectionManager {
     }
   }
 
-  private static void joinThread(Thread thread) {
-    while (thread.isAlive()) {
-      try {
-        thread.join();
-      } catch (InterruptedException e) {
-        LOGGER.log(System.Logger.Level.DEBUG, "the connection thread was interrupted", e);
-      }
-    }
-  }
-
   /** Returns whether the server accepted the connection. */
   private boolean runConnection(ServerAddress listed) {
     String server = listed.toString();
     Connection attempt = null;
-    Thread writer = null;
+    ConnectionDriver driver = null;
     try {
       InetSocketAddress address = listed.resolve();
       attempt = new Connection();
       setConnection(attempt, false);
-      writer = establish(attempt, address);
-      readFrames(attempt, address);
+      ClientFrame.Hello hello = createHello();
+      ServerFrame.Welcome reply = attempt.open(address, options.sslEngineFactory, hello);
+      welcome = reply;
+      setConnection(attempt, true);
+      driver = startDriver(attempt, address, reply);
+      exchanges.onConnected(attempt);
+      pipeline.onConnected(attempt, hello.producer(), reply);
+      firstWelcome.complete(reply);
+      throw driver.awaitEnd();
     } catch (Throwable e) {
-      if (writer == null) {
+      if (driver == null) {
         listed.recordFailure();
       }
       Throwable cause = e.getCause() instanceof CertificateException rejection ? rejection : e;
@@ -271,19 +268,19 @@ final class ConnectionManager {
           server,
           reason);
     }
-    // An interrupt has closed this connection, and must not close the next.
+    // An interrupt must not close the next connection.
     Thread.interrupted();
     setConnection(null, false);
-    if (writer != null) {
-      // A later session's outcome recycles buffers that this writer may still be reading.
-      joinThread(writer);
+    if (driver != null) {
+      // The outcome of a later session recycles buffers that this driver may still be reading.
+      Throwable unused = driver.awaitEnd();
       pipeline.onDisconnected();
       exchanges.onDisconnected();
     }
     if (attempt != null) {
       attempt.recycleReadBuffer();
     }
-    return writer != null;
+    return driver != null;
   }
 
   private ClientFrame.Hello createHello() {
@@ -295,60 +292,58 @@ final class ConnectionManager {
         options.password);
   }
 
-  private Thread establish(Connection attempt, InetSocketAddress address) throws IOException {
-    ClientFrame.Hello hello = createHello();
-    ServerFrame.Welcome reply = attempt.open(address, options.sslEngineFactory, hello);
-    welcome = reply;
-    setConnection(attempt, true);
-    Thread writer =
-        options.threadFactory.newThread(
-            () -> attempt.runWriter(pipeline, reply.publishWindowBytes(), options.compressRuns));
-    writer.start();
-    exchanges.onConnected(attempt);
-    pipeline.onConnected(attempt, hello.producer(), reply);
-    firstWelcome.complete(reply);
-    return writer;
+  private ConnectionDriver startDriver(
+      Connection source, InetSocketAddress address, ServerFrame.Welcome reply) throws IOException {
+    List<FirstCopy> firstCopies = new ArrayList<>();
+    ConnectionDriver driver =
+        new ConnectionDriver(
+            source,
+            pipeline,
+            reply.publishWindowBytes(),
+            options.compressRuns,
+            received -> handleFrame(source, address, firstCopies, received));
+    driver.start();
+    return driver;
   }
 
-  /** Returns only by an exception. */
-  private void readFrames(Connection source, InetSocketAddress address)
-      throws IOException, InterruptedException {
-    List<FirstCopy> firstCopies = new ArrayList<>();
-    while (true) {
-      Connection.ReceivedFrame received =
-          source.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
-      if (received.frame() instanceof ServerFrame.Striped striped) {
-        received = source.getStripe(striped.index()).takeFrame();
+  /**
+   * Runs on the selector thread of {@code source}. {@code firstCopies} collects for the next
+   * outcome.
+   */
+  private void handleFrame(
+      Connection source,
+      InetSocketAddress address,
+      List<FirstCopy> firstCopies,
+      FrameReader.ReceivedFrame received)
+      throws IOException {
+    ServerFrame frame = received.frame();
+    ByteBuffer buffer = received.buffer();
+    if (frame.getAttachment() == null) {
+      BufferPool.recycle(buffer);
+    }
+    if (frame instanceof ServerFrame.Stored stored) {
+      pipeline.onStored(stored, List.copyOf(firstCopies));
+      firstCopies.clear();
+    } else if (frame instanceof ServerFrame.FirstCopyFound found) {
+      firstCopies.add(found.copy());
+    } else if (frame instanceof ServerFrame.SessionFrontier answer) {
+      pipeline.onFrontier(answer);
+    } else if (frame instanceof ServerFrame.PublishWaiting waiting) {
+      pipeline.onWaiting(waiting);
+    } else if (frame instanceof ServerFrame.Refused refused) {
+      pipeline.onRefused(refused);
+    } else if (frame instanceof ServerFrame.Reply reply) {
+      exchanges.onReply(reply, buffer);
+      String reason =
+          reply instanceof ServerFrame.Failure ? exchanges.getUnavailableReason() : null;
+      if (reason != null && exchanges.isRepeatable() && tryNextServer()) {
+        throw new IOException(reason);
       }
-      ServerFrame frame = received.frame();
-      ByteBuffer buffer = received.buffer();
-      if (frame.getAttachment() == null) {
-        BufferPool.recycle(buffer);
-      }
-      if (frame instanceof ServerFrame.Stored stored) {
-        pipeline.onStored(stored, List.copyOf(firstCopies));
-        firstCopies.clear();
-      } else if (frame instanceof ServerFrame.FirstCopyFound found) {
-        firstCopies.add(found.copy());
-      } else if (frame instanceof ServerFrame.SessionFrontier answer) {
-        pipeline.onFrontier(answer);
-      } else if (frame instanceof ServerFrame.PublishWaiting waiting) {
-        pipeline.onWaiting(waiting);
-      } else if (frame instanceof ServerFrame.Refused refused) {
-        pipeline.onRefused(refused);
-      } else if (frame instanceof ServerFrame.Reply reply) {
-        exchanges.onReply(reply, buffer);
-        String reason =
-            reply instanceof ServerFrame.Failure ? exchanges.getUnavailableReason() : null;
-        if (reason != null && exchanges.isRepeatable() && tryNextServer()) {
-          throw new IOException(reason);
-        }
-      } else if (frame instanceof ServerFrame.StripeOffer offer) {
-        Stripe stripe = source.createStripe(offer.index());
-        Runnable reader =
-            () -> stripe.runReader(address, options.sslEngineFactory, createHello(), offer.key());
-        options.threadFactory.newThread(reader).start();
-      }
+    } else if (frame instanceof ServerFrame.StripeOffer offer) {
+      Stripe stripe = source.createStripe(offer.index());
+      Runnable reader =
+          () -> stripe.runReader(address, options.sslEngineFactory, createHello(), offer.key());
+      options.threadFactory.newThread(reader).start();
     }
   }
 

@@ -1,13 +1,13 @@
 package io.meridel.client;
 
+import io.meridel.client.FrameReader.ReceivedFrame;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +19,13 @@ final class Stripe {
 
   private final Connection connection;
 
-  /** An empty element follows the last frame. */
-  private final BlockingQueue<Optional<Connection.ReceivedFrame>> frames =
-      new LinkedBlockingQueue<>();
+  private final Runnable changeListener;
+  private final Queue<ReceivedFrame> frames = new ConcurrentLinkedQueue<>();
 
-  Stripe(Connection connection) {
+  /** {@code changeListener} runs when {@link #pollFrame} has another result. */
+  Stripe(Connection connection, Runnable changeListener) {
     this.connection = connection;
+    this.changeListener = changeListener;
   }
 
   /**
@@ -45,7 +46,8 @@ final class Stripe {
           // them.
           connection.writeFrame(new ClientFrame.Cancel(Long.MAX_VALUE));
         }
-        frames.add(Optional.of(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES)));
+        frames.add(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES));
+        changeListener.run();
       }
     } catch (Throwable e) {
       close(Objects.requireNonNullElse(e.getMessage(), e.toString()));
@@ -54,12 +56,19 @@ final class Stripe {
     }
   }
 
-  Connection.ReceivedFrame takeFrame() throws IOException, InterruptedException {
-    return frames.take().orElseThrow(() -> new IOException(connection.close("a stripe ended")));
+  /** Returns the next frame, or null if it has not arrived. Throws if it never will. */
+  @Nullable ReceivedFrame pollFrame() throws IOException {
+    // Read first, so that no frame from before the close is missed.
+    String closeReason = connection.getCloseReason();
+    ReceivedFrame frame = frames.poll();
+    if (frame == null && closeReason != null) {
+      throw new IOException(closeReason);
+    }
+    return frame;
   }
 
   void close(String reason) {
     connection.close(reason);
-    frames.add(Optional.empty());
+    changeListener.run();
   }
 }

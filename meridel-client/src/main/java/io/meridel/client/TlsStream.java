@@ -3,18 +3,19 @@ package io.meridel.client;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
-import java.util.concurrent.locks.ReentrantLock;
+import java.nio.channels.ByteChannel;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 
 /**
- * TLS on a blocking channel, for one reading and one writing thread. It moves many records in each
- * system call, where an {@code SSLSocket} makes at least one for each record (journal/tls.md).
+ * TLS on a channel that blocks at least during the handshake, for one thread at a time. It moves
+ * many records in each system call, where an {@code SSLSocket} makes at least one for each record
+ * (journal/tls.md).
  *
  * <p>For the JDK's engine, ciphertext is on the heap, because its AES-GCM copies direct buffers in
  * small pieces. A native engine copies heap buffers instead.
@@ -27,13 +28,13 @@ final class TlsStream {
    */
   static final long KEY_UPDATE_BYTES = 1L << 36;
 
+  private static final ByteBuffer[] NO_PLAINTEXT = {ByteBuffer.allocate(0)};
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-  private final SocketChannel channel;
+  private final ByteChannel channel;
   private final SSLEngine engine;
   private final long keyUpdateBytes;
-  private final ReentrantLock writeLock = new ReentrantLock();
   private long bytesSinceKeyUpdate;
   private ByteBuffer receivedCiphertext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
   private ByteBuffer unsentCiphertext = ByteBuffer.allocate(0);
@@ -45,7 +46,7 @@ final class TlsStream {
    * Completes the handshake, in which the certificate must match the peer host of {@code engine}.
    * In TLS 1.3, the stream requests new keys after each {@code keyUpdateBytes} that it receives.
    */
-  TlsStream(SocketChannel channel, SSLEngine engine, long keyUpdateBytes) throws IOException {
+  TlsStream(ByteChannel channel, SSLEngine engine, long keyUpdateBytes) throws IOException {
     this.keyUpdateBytes = keyUpdateBytes;
     this.channel = channel;
     this.engine = engine;
@@ -60,52 +61,54 @@ final class TlsStream {
     }
   }
 
-  /** Reads at least one byte, and at most one record. */
-  void read(ByteBuffer target) throws IOException {
+  /** Reads at most one record. Returns false if the channel has no complete one. */
+  boolean read(ByteBuffer target) throws IOException {
     int start = target.position();
     while (target.position() == start && !unreadPlaintext.hasRemaining()) {
-      decryptRecord(target);
+      if (!decryptRecord(target)) {
+        return false;
+      }
     }
     int length = Math.min(target.remaining(), unreadPlaintext.remaining());
     target.put(unreadPlaintext.slice(unreadPlaintext.position(), length));
     unreadPlaintext.position(unreadPlaintext.position() + length);
+    return true;
   }
 
-  /** Writes all of one or more {@code buffers}, after any handshake record that is due. */
-  void write(ByteBuffer... buffers) throws IOException {
-    writeLock.lock();
-    try {
-      int index = 0;
-      do {
-        SSLEngineResult result =
-            engine.wrap(buffers, index, buffers.length - index, unsentCiphertext);
-        if (result.getStatus() == Status.CLOSED) {
-          throw new SSLException("the TLS session is closed");
+  /**
+   * Writes any handshake record that is due, and then writes and removes {@code buffers}. Returns
+   * false if the channel is full before the end.
+   */
+  boolean write(Queue<ByteBuffer> buffers) throws IOException {
+    ByteBuffer[] sources = buffers.isEmpty() ? NO_PLAINTEXT : buffers.toArray(ByteBuffer[]::new);
+    while (!buffers.isEmpty() || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+      int offset = sources.length - Math.max(1, buffers.size());
+      Status status =
+          engine.wrap(sources, offset, sources.length - offset, unsentCiphertext).getStatus();
+      if (status == Status.CLOSED) {
+        throw new SSLException("the TLS session is closed");
+      }
+      Transport.removeWritten(buffers);
+      if (status == Status.BUFFER_OVERFLOW) {
+        if (!flushCiphertext()) {
+          return false;
         }
-        if (result.getStatus() == Status.BUFFER_OVERFLOW) {
-          flushCiphertext();
-          if (unsentCiphertext.capacity() < MAX_BUFFER_BYTES) {
-            int recordBytes = engine.getSession().getPacketBufferSize();
-            unsentCiphertext =
-                allocateCiphertext(
-                    Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
-          }
+        if (unsentCiphertext.capacity() < MAX_BUFFER_BYTES) {
+          int recordBytes = engine.getSession().getPacketBufferSize();
+          unsentCiphertext =
+              allocateCiphertext(
+                  Math.min(MAX_BUFFER_BYTES, 2 * unsentCiphertext.capacity() + recordBytes));
         }
-        while (index < buffers.length - 1 && !buffers[index].hasRemaining()) {
-          index++;
-        }
-      } while (buffers[index].hasRemaining()
-          || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP);
-      flushCiphertext();
-    } finally {
-      writeLock.unlock();
+      }
     }
+    return flushCiphertext();
   }
 
   /**
    * Decrypts one record into {@code target}, or into {@link #unreadPlaintext} if it is too long.
+   * Returns false if the channel has no complete one.
    */
-  private void decryptRecord(ByteBuffer target) throws IOException {
+  private boolean decryptRecord(ByteBuffer target) throws IOException {
     Status status = unwrapRecord(target);
     if (status == Status.BUFFER_OVERFLOW) {
       int recordBytes = engine.getSession().getApplicationBufferSize();
@@ -114,6 +117,9 @@ final class TlsStream {
       }
       status = unwrapRecord(unreadPlaintext.clear());
       unreadPlaintext.flip();
+    }
+    if (status == Status.BUFFER_UNDERFLOW) {
+      return false;
     }
     if (status == Status.CLOSED) {
       throw new EOFException(Transport.CLOSED_BY_SERVER);
@@ -128,13 +134,19 @@ final class TlsStream {
       }
     }
     runHandshakeSteps();
+    return true;
   }
 
-  /** Receives until a record is complete. The JDK reports an overflow from its header alone. */
+  /**
+   * Receives until a record is complete or the channel is empty. The JDK reports an overflow from
+   * the header of a record alone.
+   */
   private Status unwrapRecord(ByteBuffer target) throws IOException {
-    Status status = engine.unwrap(receivedCiphertext, target).getStatus();
-    while (status == Status.BUFFER_UNDERFLOW) {
-      receiveCiphertext();
+    Status status = Status.BUFFER_UNDERFLOW;
+    if (receivedCiphertext.hasRemaining() || !isJdkEngine()) {
+      status = engine.unwrap(receivedCiphertext, target).getStatus();
+    }
+    while (status == Status.BUFFER_UNDERFLOW && receiveCiphertext()) {
       status = engine.unwrap(receivedCiphertext, target).getStatus();
     }
     return status;
@@ -146,18 +158,13 @@ final class TlsStream {
         task = engine.getDelegatedTask()) {
       task.run();
     }
-    // A writer that holds the lock may be blocked until this thread reads. The record that is due
-    // then precedes its next one.
-    if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP && writeLock.tryLock()) {
-      try {
-        write(ByteBuffer.allocate(0));
-      } finally {
-        writeLock.unlock();
-      }
+    // If the channel is full, the next write sends the record.
+    if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+      write(new ArrayDeque<>(0));
     }
   }
 
-  private void receiveCiphertext() throws IOException {
+  private boolean receiveCiphertext() throws IOException {
     int capacity = receivedCiphertext.capacity();
     // A full buffer grows, so that only busy connections have large ones.
     if (receivedCiphertext.limit() == capacity && capacity < MAX_BUFFER_BYTES) {
@@ -171,6 +178,7 @@ final class TlsStream {
     }
     bytesSinceKeyUpdate += byteCount;
     receivedCiphertext.flip();
+    return byteCount > 0;
   }
 
   private boolean isJdkEngine() {
@@ -183,11 +191,13 @@ final class TlsStream {
         : ByteBuffer.allocateDirect(capacity);
   }
 
-  private void flushCiphertext() throws IOException {
-    unsentCiphertext.flip();
-    while (unsentCiphertext.hasRemaining()) {
-      channel.write(unsentCiphertext);
+  /** Returns false if the channel is full before the end. */
+  private boolean flushCiphertext() throws IOException {
+    if (unsentCiphertext.position() > 0) {
+      // A blocking channel takes all bytes, and any other all that fit.
+      channel.write(unsentCiphertext.flip());
+      unsentCiphertext.compact();
     }
-    unsentCiphertext.clear();
+    return unsentCiphertext.position() == 0;
   }
 }

@@ -14,12 +14,14 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.KeyStore;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -140,34 +142,48 @@ class TlsTest {
     }
   }
 
-  /** Writes and reads concurrently, in pieces that are both shorter and longer than a record. */
+  /**
+   * Writes and reads without blocking, in pieces that are both shorter and longer than a record.
+   */
   private static void assertEcho(String protocol) throws Exception {
     byte[] expected = new byte[8 << 20];
     new Random(2).nextBytes(expected);
     ExecutorService threads = Executors.newCachedThreadPool();
     Transport transport = new Transport();
-    try (SSLServerSocket listener =
-        (SSLServerSocket)
-            sslContext
-                .getServerSocketFactory()
-                .createServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+    try (Selector selector = Selector.open();
+        SSLServerSocket listener =
+            (SSLServerSocket)
+                sslContext
+                    .getServerSocketFactory()
+                    .createServerSocket(
+                        0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
       listener.setEnabledProtocols(new String[] {protocol});
       Future<?> server = threads.submit(() -> runEchoServer(listener, expected.length));
       transport.connect(
           new InetSocketAddress(listener.getInetAddress(), listener.getLocalPort()),
           sslContext::createSSLEngine);
-      Future<?> writer = threads.submit(() -> writeInPieces(transport, expected));
+      Queue<ByteBuffer> pieces = splitIntoPieces(expected);
+      SelectionKey key = transport.register(selector, transport);
       Random random = new Random(3);
       ByteBuffer actual = ByteBuffer.allocate(expected.length);
       while (actual.position() < expected.length) {
-        transport.read(
-            actual.limit(Math.min(expected.length, actual.position() + drawLength(random))));
+        boolean full = !transport.write(pieces);
+        actual.limit(Math.min(expected.length, actual.position() + drawLength(random)));
+        if (!transport.read(actual)) {
+          key.interestOps(SelectionKey.OP_READ | (full ? SelectionKey.OP_WRITE : 0));
+          selector.select(ready -> transport.markReadable());
+        }
       }
       assertThat(Arrays.mismatch(actual.array(), expected)).isEqualTo(-1);
-      writer.get();
-      transport.write(List.of(ByteBuffer.allocate(1)));
+      pieces.add(ByteBuffer.allocate(1));
+      assertThat(transport.write(pieces)).isTrue();
       server.get();
-      assertThatThrownBy(() -> transport.read(ByteBuffer.allocate(1)))
+      assertThatThrownBy(
+              () -> {
+                while (!transport.read(ByteBuffer.allocate(1))) {
+                  selector.select(ready -> transport.markReadable());
+                }
+              })
           .isInstanceOf(EOFException.class);
     } finally {
       transport.close();
@@ -175,19 +191,15 @@ class TlsTest {
     }
   }
 
-  private static int writeInPieces(Transport transport, byte[] bytes) throws IOException {
+  private static Queue<ByteBuffer> splitIntoPieces(byte[] bytes) {
     Random random = new Random(4);
-    int offset = 0;
-    while (offset < bytes.length) {
-      List<ByteBuffer> pieces = new ArrayList<>();
-      for (int count = 0; count < 3; count++) {
-        int length = Math.min(bytes.length - offset, drawLength(random) - 1);
-        pieces.add(ByteBuffer.wrap(bytes, offset, length));
-        offset += length;
-      }
-      transport.write(pieces);
+    Queue<ByteBuffer> pieces = new ArrayDeque<>();
+    for (int offset = 0; offset < bytes.length; ) {
+      int length = Math.min(bytes.length - offset, drawLength(random) - 1);
+      pieces.add(ByteBuffer.wrap(bytes, offset, length));
+      offset += length;
     }
-    return offset;
+    return pieces;
   }
 
   /** Echoes {@code length} bytes, and closes after one more. */

@@ -1,12 +1,10 @@
 package io.meridel.core.node;
 
-import org.jspecify.annotations.Nullable;
-
 import io.meridel.wire.Frontier;
-
 import io.meridel.wire.client.ClientFrame.GetFrontier;
 import io.meridel.wire.client.ServerFrame.SessionFrontier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a publishing client's frontier query. */
 public final class FrontierAnswers {
@@ -21,7 +19,10 @@ public final class FrontierAnswers {
     return frontier == null ? null : new SessionFrontier(query.session(), frontier, true);
   }
 
-  /** Answers on the thread of {@code node}. {@code onWaiting} runs several times a second until {@code callback} does. */
+  /**
+   * Answers on the thread of {@code node}. {@code onWaiting} runs several times a second until
+   * {@code callback} does.
+   */
   public static void answerQuery(
       Node node, GetFrontier query, Runnable onWaiting, Consumer<SessionFrontier> callback) {
     SessionFrontier immediate = findImmediateAnswer(node, query);

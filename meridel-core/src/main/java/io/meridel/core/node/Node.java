@@ -83,7 +83,8 @@ public interface Node {
 
   /**
    * Returns {@link #getDelivered}, or null unless this server is serving. It covers every message
-   * that a client of this server has received or had acknowledged, apart from held ones. Thread-safe.
+   * that a client of this server has received or had acknowledged, apart from held ones.
+   * Thread-safe.
    */
   @Nullable Frontier findServingFrontier();
 

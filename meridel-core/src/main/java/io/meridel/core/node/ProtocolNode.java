@@ -1,13 +1,12 @@
 package io.meridel.core.node;
 
-import io.meridel.core.Rule;
-
 import io.meridel.core.BatchEncoder;
 import io.meridel.core.Network;
 import io.meridel.core.NodeConfig;
 import io.meridel.core.NodeListener;
 import io.meridel.core.NodeStatus;
 import io.meridel.core.Publisher;
+import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.Administration;
 import io.meridel.core.group.Groups;
@@ -302,7 +301,9 @@ public final class ProtocolNode implements Node {
 
   @Override
   public @Nullable Frontier findServingFrontier() {
-    boolean followsRules = context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY) && context.isEnabled(Rule.DEPEND_ONLY_ON_TWO_COPIES);
+    boolean followsRules =
+        context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)
+            && context.isEnabled(Rule.DEPEND_ONLY_ON_TWO_COPIES);
     return servingAfterLastCycle && followsRules ? getDelivered() : null;
   }
 

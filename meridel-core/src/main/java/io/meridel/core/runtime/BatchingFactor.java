@@ -19,7 +19,8 @@ public final class BatchingFactor {
   public void recordSample(long messageCount, long nowMicros) {
     long elapsedMicros = nowMicros - sampledAtMicros;
     if (sampledCount >= 0 && elapsedMicros > 0) {
-      double ratePerSecond = (double) (messageCount - sampledCount) * Context.SECOND / elapsedMicros;
+      double ratePerSecond =
+          (double) (messageCount - sampledCount) * Context.SECOND / elapsedMicros;
       double weight = Math.min(1, elapsedMicros / TIME_CONSTANT_MICROS);
       factor = Math.clamp(factor + weight * (ratePerSecond / FULL_RATE_PER_SECOND - factor), 0, 1);
     }

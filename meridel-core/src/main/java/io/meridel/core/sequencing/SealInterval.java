@@ -53,7 +53,8 @@ final class SealInterval {
   }
 
   long computeMicros(int serverCount, double batchingFactor) {
-    long minMicros = sideStream ? MIN_SIDE_STREAM_MICROS : (long) (batchingFactor * MICROS_PER_LOCAL_STREAM);
+    long minMicros =
+        sideStream ? MIN_SIDE_STREAM_MICROS : (long) (batchingFactor * MICROS_PER_LOCAL_STREAM);
     return Math.clamp(
         Math.max(serverCount * MICROS_PER_SERVER, activityMicros), minMicros, MAX_MICROS);
   }

@@ -156,7 +156,8 @@ final class StreamWriter {
     if (pending.isEmpty()) {
       return;
     }
-    long interval = sealInterval.computeMicros(roster.getMembers().size(), context.getBatchingFactor().get());
+    long interval =
+        sealInterval.computeMicros(roster.getMembers().size(), context.getBatchingFactor().get());
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.

@@ -1,8 +1,7 @@
 package io.meridel.server.loop;
 
-import io.meridel.core.link.Links;
-
 import io.meridel.core.NodeListener;
+import io.meridel.core.link.Links;
 import io.meridel.core.node.Node;
 import io.meridel.server.config.LocalConfig;
 import io.netty.channel.EventLoop;
@@ -256,7 +255,8 @@ public final class NodeLoop implements Executor, AutoCloseable {
 
   private void moderateCycleRate(Node node) {
     long nowMicros = getMonotonicMicros();
-    long delayMicros = moderator.finishCycle(nowMicros, appendedBytes.getAsLong(), node.getBatchingFactor());
+    long delayMicros =
+        moderator.finishCycle(nowMicros, appendedBytes.getAsLong(), node.getBatchingFactor());
     if (delayMicros > 0 && !backlogged) {
       LockSupport.parkNanos(nanosPerMicro * delayMicros);
       moderator.recordWakeUpLatency(getMonotonicMicros() - nowMicros - delayMicros);

@@ -241,7 +241,9 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void answerFrontierQuery(ClientFrame.GetFrontier query) {
     NodeLoop loop = services.getLoop();
     ServerFrame immediate =
-        loop.hasCycledRecently() ? FrontierAnswers.findImmediateAnswer(loop.getNode(), query) : null;
+        loop.hasCycledRecently()
+            ? FrontierAnswers.findImmediateAnswer(loop.getNode(), query)
+            : null;
     if (immediate != null) {
       output.send(immediate);
       return;

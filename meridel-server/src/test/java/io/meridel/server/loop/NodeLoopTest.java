@@ -37,8 +37,8 @@ class NodeLoopTest {
                 clockUpdateCount.incrementAndGet();
               }
               if (method.getReturnType() == double.class) {
- return 1.0;
-}
+                return 1.0;
+              }
               return method.getReturnType() == boolean.class ? (Object) false : Long.MAX_VALUE;
             });
   }

@@ -158,10 +158,11 @@ public final class FakeNode {
                     sessionEnvironment.runCycle(loop.getMonotonicMicros());
                     yield Long.MAX_VALUE;
                   }
-                  case "captureFrontier", "findServingFrontier", "getDelivered" -> Frontier.of(STREAM, lastSequence);
+                  case "captureFrontier", "findServingFrontier", "getDelivered" ->
+                      Frontier.of(STREAM, lastSequence);
                   case "hasDeliveredRuns", "hasDeferredBacklog" -> false;
                   case "isServing" -> true;
-case "getBatchingFactor" -> 1.0;
+                  case "getBatchingFactor" -> 1.0;
                   case "findLastSequence" ->
                       runs.stream()
                           .map(StoredRun::run)

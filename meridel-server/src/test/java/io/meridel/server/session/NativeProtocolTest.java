@@ -1,7 +1,5 @@
 package io.meridel.server.session;
 
-import io.meridel.wire.PreviousServers;
-
 import static io.meridel.server.session.RawClient.createHello;
 import static io.meridel.server.session.RawClient.createPublish;
 import static io.meridel.server.session.RawClient.createSubscribe;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
@@ -224,7 +223,10 @@ class NativeProtocolTest {
     // A pong can overtake a task that is only queued.
     blocked.join();
     server.waitUntil("the node is late", () -> !server.getServices().getLoop().hasCycledRecently());
-    client.send(new ClientFrame.Ping(), new ClientFrame.GetFrontier(1, List.of(), PreviousServers.NONE), new ClientFrame.GetStatus(1));
+    client.send(
+        new ClientFrame.Ping(),
+        new ClientFrame.GetFrontier(1, List.of(), PreviousServers.NONE),
+        new ClientFrame.GetStatus(1));
     try {
       client.receive(ServerFrame.Json.class);
     } finally {
@@ -241,7 +243,8 @@ class NativeProtocolTest {
       server.deliver("hold");
       client.send(new ClientFrame.GetFrontier(1, List.of(), PreviousServers.NONE));
       assertThat(client.receive(ServerFrame.SessionFrontier.class))
-          .isEqualTo(new ServerFrame.SessionFrontier(1, Frontier.of(FakeNode.STREAM, sequence), true));
+          .isEqualTo(
+              new ServerFrame.SessionFrontier(1, Frontier.of(FakeNode.STREAM, sequence), true));
     }
   }
 
