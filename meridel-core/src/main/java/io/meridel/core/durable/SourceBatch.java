@@ -6,6 +6,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,11 +26,11 @@ record SourceBatch(
     List<String> filters = new ArrayList<>();
     Consumer<String> collector = filters::add;
     MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+    SubjectLevels levels = new SubjectLevels();
     while (reader.advance()) {
-      String subject = reader.getSubject();
       filters.clear();
-      if (!subject.isEmpty()) {
-        trie.forEachMatch(subject, collector);
+      if (reader.getSubjectLength() > 0) {
+        trie.forEachMatch(reader.readLevels(levels), collector);
       }
       if (!filters.isEmpty()) {
         visitor.accept(reader, filters);

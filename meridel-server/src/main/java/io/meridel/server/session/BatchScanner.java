@@ -6,6 +6,7 @@ import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 
@@ -41,8 +42,19 @@ final class BatchScanner {
     return true;
   }
 
-  String getSubject() {
-    return reader.getSubject();
+  /** Moves forward to the message at {@code streamSequence}, which is in the range. */
+  void advanceTo(long streamSequence) {
+    nextIndex = (int) (streamSequence - batchSequence);
+    advance();
+  }
+
+  SubjectLevels readLevels(SubjectLevels levels) {
+    return reader.readLevels(levels);
+  }
+
+  /** Returns about the bytes of the result of {@link #copyMessage}, without decompression. */
+  int estimateMessageBytes() {
+    return Delivery.OVERHEAD_BYTES + reader.getHeadersLength() + reader.getPayloadLength();
   }
 
   long getStreamSequence() {
@@ -62,12 +74,12 @@ final class BatchScanner {
     return false;
   }
 
-  Delivery.Message copyMessage(String subject) {
+  Delivery.Message copyMessage() {
     byte[] headers = new byte[reader.getHeadersLength()];
     reader.getHeadersView().get(headers);
 
     return new Delivery.Message(
-        getStreamSequence(), resolveId(), subject, headers, reader.copyPayload());
+        getStreamSequence(), resolveId(), reader.getSubject(), headers, reader.copyPayload());
   }
 
   private static byte[] getScratch(int length) {

@@ -87,6 +87,22 @@ final class DeliveryQueue {
   }
 
   void add(Delivery delivery, boolean fromDisk) {
+    enqueue(delivery, fromDisk);
+    scheduleDrain();
+  }
+
+  /**
+   * Like {@link #add}, but while the queue is short it does not wake the consumer, which then takes
+   * several deliveries in one write. The caller must call {@link #scheduleDrain} soon.
+   */
+  void addDeferred(Delivery delivery) {
+    enqueue(delivery, false);
+    if (queuedBytes.get() >= MIN_WINDOW_BYTES) {
+      scheduleDrain();
+    }
+  }
+
+  private void enqueue(Delivery delivery, boolean fromDisk) {
     int bytes = delivery.computeBytes();
     queuedBytes.addAndGet(bytes);
     total.charge(bytes);
@@ -97,13 +113,11 @@ final class DeliveryQueue {
     // Checked after the add, so that either this thread or close() releases the delivery.
     if (closed) {
       discardAll();
-    } else {
-      scheduleDrain();
     }
   }
 
   void scheduleDrain() {
-    if (!drainScheduled.getAndSet(true)) {
+    if (!closed && !drainScheduled.getAndSet(true)) {
       Tasks.post(consumerExecutor, drainTask);
     }
   }

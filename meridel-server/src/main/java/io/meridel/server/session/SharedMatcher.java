@@ -6,35 +6,47 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Distributes one reader's batches to filtered feeds: it matches each subject once, and
- * decompresses a batch at most once. Its state is confined to one executor.
+ * decompresses only a batch with a match, once. Its state is confined to one executor. While it is
+ * behind, it scans ahead and other threads decompress.
  *
  * <p>A slow feed never delays the others for long. It is evicted at the cursor before the first
  * message that it misses.
  */
 final class SharedMatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMatcher.class);
-  private static final int MAX_DELIVERIES_PER_DRAIN = 16;
+  private static final int MAX_DELIVERIES_PER_DRAIN = 512;
+
+  /** Bounds the matches that are not distributed yet, with their batches. */
+  private static final long MAX_UNDISTRIBUTED_BYTES = 2 << 20;
+
+  /** With less input, waking another thread costs more than it saves. */
+  private static final long MIN_INPUT_BYTES_TO_OFFLOAD = 1 << 20;
+
+  /** The matches in a batch that is this old wait up to the delay for others to share a write. */
+  private static final long MIN_DEFERRED_AGE_MILLIS = 2_000;
+
+  private static final long DEFERRED_DELAY_MILLIS = 20;
   private static final long PROGRESS_STEP_NANOS = Subscriber.PROGRESS_INTERVAL_NANOS / 10;
 
   /**
@@ -67,9 +79,23 @@ final class SharedMatcher {
     private Frontier computeCursor(Frontier readerCursor) {
       return start == null ? readerCursor : readerCursor.join(start.cursor());
     }
+
+    private Subscription.Messages computeRange(Subscription.Messages range) {
+      return start == null
+          ? range
+          : new Subscription.Messages(
+              range.stream(),
+              range.firstSequence(),
+              range.count(),
+              computeCursor(range.cursorBefore()),
+              range.viewId(),
+              range.nextViewId(),
+              range.deliveredAtMillis());
+    }
   }
 
   private final EventExecutor executor;
+  private final Executor decompressors;
   private final DeliveryQueue queue;
   private final SubjectSummaries summaries;
   private final long maxOutputBytes;
@@ -85,10 +111,20 @@ final class SharedMatcher {
   private final List<Member> passedMembers = new ArrayList<>();
   private final Set<Member> membersWithOutput = new HashSet<>();
   private final FilterTrie<Member> trie = new FilterTrie<>();
+  private final SubjectLevels subject = new SubjectLevels();
   private final List<Member> subjectMembers = new ArrayList<>();
   private final Consumer<Member> subjectMemberCollector = subjectMembers::add;
   private final AtomicLong processedCount = new AtomicLong();
+  private final Set<DeliveryQueue> deferredQueues = new HashSet<>();
+
+  /** In the reader's order. It is empty between drains, and whenever a feed gets {@code cursor}. */
+  private final ArrayDeque<BatchMatches<Member>> undistributed = new ArrayDeque<>();
+
+  private long undistributedBytes;
+
+  /** The reader's cursor after the last scanned delivery. */
   private Frontier cursor;
+
   private long progressNanos = System.nanoTime();
   private long pausedNanos;
   private boolean paused;
@@ -101,12 +137,14 @@ final class SharedMatcher {
    */
   SharedMatcher(
       EventExecutor executor,
+      Executor decompressors,
       Quota inputBytes,
       SubjectSummaries summaries,
       long maxOutputBytes,
       Frontier cursor,
       BiConsumer<Feed, Frontier> evictionListener) {
     this.executor = executor;
+    this.decompressors = decompressors;
     this.queue =
         new DeliveryQueue(
             inputBytes,
@@ -159,31 +197,37 @@ final class SharedMatcher {
   }
 
   private void drainQueue() {
-    for (int count = 0; count < MAX_DELIVERIES_PER_DRAIN; count++) {
-      if (queue.peek() != null && mustPause()) {
-        drainAfter(
-            Math.clamp(
-                (System.nanoTime() - pausedNanos) / 4, MAX_PAUSE_NANOS / 100, MAX_PAUSE_NANOS));
-        return;
-      }
+    if (queue.peek() != null && mustPause()) {
+      drainAfter(
+          Math.clamp(
+              (System.nanoTime() - pausedNanos) / 4, MAX_PAUSE_NANOS / 100, MAX_PAUSE_NANOS));
+      return;
+    }
+    int count = 0;
+    for (;
+        count < MAX_DELIVERIES_PER_DRAIN && undistributedBytes < MAX_UNDISTRIBUTED_BYTES;
+        count++) {
       // Polled first, so that a change which precedes this delivery is visible below.
       Delivery delivery = queue.poll();
       for (Member member = changedMembers.poll(); member != null; member = changedMembers.poll()) {
         updateMember(member);
       }
       if (delivery == null) {
-        if (isLive() && !queue.isClosed()) {
-          reportProgress();
-          drainAfter(PROGRESS_STEP_NANOS);
-        }
-        return;
+        break;
       }
       processDelivery(delivery);
       delivery.release();
-      reportProgress();
-      processedCount.incrementAndGet();
     }
-    queue.scheduleDrain();
+    distributeMatches();
+    if (count > 0 || isLive()) {
+      reportProgress();
+    }
+    processedCount.addAndGet(count);
+    if (queue.peek() != null) {
+      queue.scheduleDrain();
+    } else if (isLive() && !queue.isClosed()) {
+      drainAfter(PROGRESS_STEP_NANOS);
+    }
   }
 
   private void drainAfter(long delayNanos) {
@@ -221,6 +265,9 @@ final class SharedMatcher {
   }
 
   private void processDelivery(Delivery delivery) {
+    if (!(delivery instanceof Delivery.WholeBatch || delivery instanceof Delivery.Progress)) {
+      distributeMatches();
+    }
     if (!(delivery instanceof Delivery.Opened || delivery instanceof Delivery.Failure)) {
       // Only the cursor of an event includes the records that have none.
       passedMembers.forEach(member -> member.start = null);
@@ -231,10 +278,10 @@ final class SharedMatcher {
       case Delivery.Progress skipped -> cursor = skipped.cursor();
       case Delivery.WholeBatch batch -> {
         try {
-          distributeMatches(batch, matchBatch(batch));
+          scanBatch(batch);
         } catch (MalformedDataException e) {
-          LOG.error("cannot decode the batch of {}", batch.range(), e);
-          failMembers(Delivery.Failure.createUndecodable(e));
+          distributeMatches();
+          failUndecodable(batch.range(), e);
         }
       }
       case Delivery.Lost(Subscription.Lost loss) -> distributeLoss(loss);
@@ -247,61 +294,89 @@ final class SharedMatcher {
     }
   }
 
-  private Map<Member, List<Delivery.Message>> matchBatch(Delivery.WholeBatch batch) {
-    Map<Member, List<Delivery.Message>> matches = new LinkedHashMap<>();
+  private void scanBatch(Delivery.WholeBatch batch) {
+    Subscription.Messages range = batch.range();
     BatchScanner scanner = new BatchScanner(batch);
-    SubjectSummaries.Summary summary = new SubjectSummaries.Summary(batch.range().count());
-    Predicate<Member> hasMessage =
-        member ->
-            member.start != null
-                && member.start.coversMessage(
-                    batch.range().stream(), scanner.getStreamSequence(), scanner.resolveId());
+    SubjectSummaries.Summary summary = new SubjectSummaries.Summary(range.count());
+    BatchMatches<Member> matches = null;
     while (scanner.advance()) {
-      String subject = scanner.getSubject();
-      summary.addSubject(subject);
+      summary.addSubject(scanner.readLevels(subject));
       subjectMembers.clear();
       trie.forEachMatch(subject, subjectMemberCollector);
-      subjectMembers.removeIf(hasMessage);
       if (subjectMembers.isEmpty()) {
         continue;
       }
-      Delivery.Message message = scanner.copyMessage(subject);
-      for (Member member : subjectMembers) {
-        List<Delivery.Message> messages = matches.computeIfAbsent(member, _ -> new ArrayList<>(2));
-        if (messages.isEmpty() || messages.getLast().streamSequence() != message.streamSequence()) {
-          messages.add(message);
-        }
+      if (matches == null) {
+        matches = new BatchMatches<>(batch);
+      }
+      addMatch(matches, scanner, range);
+    }
+    summaries.addSummary(range, summary);
+    cursor = Delivery.computeCursorAfter(range);
+    if (matches != null) {
+      matches.retainBatch();
+      undistributed.add(matches);
+      undistributedBytes += matches.getByteCount();
+      if (queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD) {
+        decompressors.execute(matches.getCopyTask());
       }
     }
-    summaries.addSummary(batch.range(), summary);
-    return matches;
   }
 
-  private void distributeMatches(
-      Delivery.WholeBatch batch, Map<Member, List<Delivery.Message>> matches) {
-    Subscription.Messages range = batch.range();
-    cursor = Delivery.computeCursorAfter(range);
-    long nowNanos = System.nanoTime();
-    matches.forEach(
-        (member, messages) -> {
-          if (!member.feed.queue.hasFreeSpace()) {
-            evictMember(member, range.cursorBefore());
-            return;
-          }
-          Subscription.Messages ownRange =
-              member.start == null
-                  ? range
-                  : new Subscription.Messages(
-                      range.stream(),
-                      range.firstSequence(),
-                      range.count(),
-                      member.computeCursor(range.cursorBefore()),
-                      range.viewId(),
-                      range.nextViewId(),
-                      range.deliveredAtMillis());
-          sendDelivery(member, new Delivery.Selection(ownRange, batch.batch().header(), messages));
-          markVisited(member, nowNanos);
-        });
+  private void addMatch(
+      BatchMatches<Member> matches, BatchScanner scanner, Subscription.Messages range) {
+    subjectMembers.removeIf(
+        member ->
+            member.start != null
+                && member.start.coversMessage(
+                    range.stream(), scanner.getStreamSequence(), scanner.resolveId()));
+    if (!subjectMembers.isEmpty()) {
+      matches.addMessage(scanner, subjectMembers, member -> member.computeRange(range));
+    }
+  }
+
+  private void distributeMatches() {
+    if (undistributed.size() > 1) {
+      // The other threads take the tasks from the first on.
+      undistributed.reversed().forEach(matches -> matches.getCopyTask().run());
+    }
+    for (BatchMatches<Member> matches : undistributed) {
+      try {
+        matches.forEachSelection(this::sendSelection);
+      } catch (MalformedDataException e) {
+        failUndecodable(matches.getRange(), e);
+      }
+    }
+    undistributed.clear();
+    undistributedBytes = 0;
+  }
+
+  private void sendSelection(Member member, Delivery.Selection selection) {
+    DeliveryQueue output = member.feed.queue;
+    if (!members.contains(member)) {
+      return;
+    }
+    if (!output.hasFreeSpace()) {
+      evictMember(member, selection.range().cursorBefore());
+      return;
+    }
+    recordOutput(member, Delivery.computeCursorAfter(selection.range()));
+    markVisited(member, System.nanoTime());
+    long ageMillis = System.currentTimeMillis() - selection.header().timestampMillis();
+    if (ageMillis < MIN_DEFERRED_AGE_MILLIS || executor.isShuttingDown()) {
+      output.add(selection);
+      return;
+    }
+    output.addDeferred(selection);
+    if (deferredQueues.isEmpty()) {
+      var _ = executor.schedule(this::wakeConsumers, DEFERRED_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    deferredQueues.add(output);
+  }
+
+  private void wakeConsumers() {
+    deferredQueues.forEach(DeliveryQueue::scheduleDrain);
+    deferredQueues.clear();
   }
 
   private void distributeLoss(Subscription.Lost loss) {
@@ -340,8 +415,12 @@ final class SharedMatcher {
   }
 
   private void sendDelivery(Member member, Delivery delivery) {
-    member.feed.reportedCursor = member.computeCursor(cursor);
+    recordOutput(member, member.computeCursor(cursor));
     member.feed.queue.add(delivery);
+  }
+
+  private void recordOutput(Member member, Frontier ownCursor) {
+    member.feed.reportedCursor = ownCursor;
     if (!isLive()) {
       membersWithOutput.add(member);
     }
@@ -364,6 +443,11 @@ final class SharedMatcher {
     member.filters.forEach(filter -> trie.remove(filter, member));
     member.filters = filters;
     filters.forEach(filter -> trie.add(filter, member));
+  }
+
+  private void failUndecodable(Subscription.Messages range, MalformedDataException error) {
+    LOG.error("cannot decode the batch of {}", range, error);
+    failMembers(Delivery.Failure.createUndecodable(error));
   }
 
   private void failMembers(Delivery.Failure failure) {

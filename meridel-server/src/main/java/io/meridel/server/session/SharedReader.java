@@ -3,12 +3,14 @@ package io.meridel.server.session;
 import io.meridel.core.Subscription;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +27,10 @@ final class SharedReader implements EventReader.Selector {
   /** How many intervals a feed may wait for this reader to arrive. */
   private static final int MAX_WAIT_INTERVALS = 4;
 
-  /** The thread and the limits of a reader's matcher. */
+  /** The threads and the limits of a reader's matcher. */
   record Resources(
       EventExecutor executor,
+      Executor decompressors,
       Quota totalReadBytes,
       Quota inputBytes,
       long maxOutputBytes,
@@ -46,6 +49,7 @@ final class SharedReader implements EventReader.Selector {
   private final Owner owner;
   private final SharedMatcher matcher;
   private final SubjectSummaries summaries;
+  private final SubjectLevels filterLevels = new SubjectLevels();
   private final Map<Feed, SharedMatcher.Member> members = new LinkedHashMap<>();
 
   /** The members whose cursors are ahead of the reader's, by the index at which that ends. */
@@ -67,6 +71,7 @@ final class SharedReader implements EventReader.Selector {
     this.matcher =
         new SharedMatcher(
             resources.executor(),
+            resources.decompressors(),
             resources.inputBytes(),
             summaries,
             resources.maxOutputBytes(),
@@ -165,7 +170,8 @@ final class SharedReader implements EventReader.Selector {
     int filterCount = 0;
     for (Feed feed : members.keySet()) {
       for (SubjectFilter filter : feed.filters) {
-        if (++filterCount > MAX_FILTERS_FOR_SKIPPING || summary.mayMatch(filter)) {
+        if (++filterCount > MAX_FILTERS_FOR_SKIPPING
+            || summary.mayMatch(filterLevels.parse(filter))) {
           return true;
         }
       }

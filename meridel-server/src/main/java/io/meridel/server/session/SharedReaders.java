@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -40,6 +42,8 @@ final class SharedReaders implements SharedReader.Owner {
    */
   private static final long MIN_RUN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final long RECHECK_DELAY_MILLIS = 5;
   private static final long MAX_OUTPUT_BYTES = 4 << 20;
   private static final int MAX_TOTAL_READ_BYTES = 64 * EventReader.MAX_READ_BYTES;
@@ -74,9 +78,9 @@ final class SharedReaders implements SharedReader.Owner {
   private final EventExecutor liveExecutor =
       new DefaultEventExecutor(new DefaultThreadFactory("matcher", true));
   private final EventExecutorGroup replayExecutors =
-      new DefaultEventExecutorGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-          new DefaultThreadFactory("replay-matcher", true));
+      new DefaultEventExecutorGroup(THREAD_COUNT, new DefaultThreadFactory("replay-matcher", true));
+  private final ExecutorService decompressors =
+      Executors.newFixedThreadPool(THREAD_COUNT, new DefaultThreadFactory("decompress", true));
   private final LinkedHashMap<Feed, Pending> pendingByFeed = new LinkedHashMap<>();
   private final TreeMap<Long, Map<Feed, Pending>> pendingByIndex = new TreeMap<>();
   private final Map<Feed, SharedReader> readersByFeed = new HashMap<>();
@@ -164,6 +168,7 @@ final class SharedReaders implements SharedReader.Owner {
               latest.getJournalIndex(),
               new SharedReader.Resources(
                   liveExecutor,
+                  decompressors,
                   totalReadBytes,
                   new Quota("live bytes to match", Long.MAX_VALUE),
                   Long.MAX_VALUE,
@@ -188,7 +193,10 @@ final class SharedReaders implements SharedReader.Owner {
 
   void close() {
     var _ = liveExecutor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    var _ = replayExecutors.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    replayExecutors
+        .shutdownGracefully(0, 1, TimeUnit.SECONDS)
+        .addListener(
+            _ -> liveExecutor.terminationFuture().addListener(_ -> decompressors.shutdown()));
   }
 
   @Override
@@ -280,6 +288,7 @@ final class SharedReaders implements SharedReader.Owner {
             index,
             new SharedReader.Resources(
                 replayExecutors.next(),
+                decompressors,
                 totalReadBytes,
                 replayInputBytes,
                 maxOutputBytes,

@@ -1,11 +1,8 @@
 package io.meridel.server.session;
 
 import io.meridel.core.Subscription;
-import io.meridel.wire.Ids;
-import io.meridel.wire.message.SubjectFilter;
-import java.util.BitSet;
+import io.meridel.wire.message.SubjectLevels;
 import java.util.LinkedHashMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubjectSummaries {
   private static final int BITS_PER_MESSAGE = 32;
-  private static final int HASH_COUNT = 3;
   private static final int ENTRY_OVERHEAD_BYTES = 112;
 
   private record Key(long stream, long firstSequence, int count) {
@@ -26,47 +22,42 @@ final class SubjectSummaries {
 
   /** The filter of one range. It must not change once it is added. */
   static final class Summary {
-    private final BitSet bits;
+    private final long[] words;
 
     Summary(int messageCount) {
-      bits = new BitSet(BITS_PER_MESSAGE * messageCount + 128);
+      words = new long[BITS_PER_MESSAGE * messageCount / Long.SIZE + 2];
     }
 
-    void addSubject(String subject) {
-      visitBits(
-          subject,
-          bit -> {
-            bits.set(bit);
-            return true;
-          });
+    void addSubject(SubjectLevels subject) {
+      for (int depth = 0; depth < subject.getCount(); depth++) {
+        long hash = subject.getHash(depth);
+        words[selectWord(hash)] |= selectBits(hash);
+      }
     }
 
-    boolean mayMatch(SubjectFilter filter) {
-      return visitBits(filter.toString(), bits::get);
-    }
-
-    /** Visits the bits of each level that is no wildcard, until {@code visitor} returns false. */
-    private boolean visitBits(String levels, IntPredicate visitor) {
-      for (int start = 0, depth = 0; start <= levels.length(); depth++) {
-        int end = start;
-        long hash = 0;
-        for (; end < levels.length() && levels.charAt(end) != '/'; end++) {
-          hash = 1_000_003 * hash + levels.charAt(end);
+    boolean mayMatch(SubjectLevels filter) {
+      for (int depth = 0; depth < filter.getCount(); depth++) {
+        long hash = filter.getHash(depth);
+        if ((~words[selectWord(hash)] & selectBits(hash)) != 0
+            && !filter.isWildcard(depth, '+')
+            && !filter.isWildcard(depth, '#')) {
+          return false;
         }
-        boolean wildcard = end == start + 1 && (hash == '+' || hash == '#');
-        for (int count = 0; count < HASH_COUNT && !wildcard; count++) {
-          hash = Ids.mix(hash, depth);
-          if (!visitor.test((int) Math.unsignedMultiplyHigh(hash, bits.size()))) {
-            return false;
-          }
-        }
-        start = end + 1;
       }
       return true;
     }
 
+    private int selectWord(long hash) {
+      return (int) Math.unsignedMultiplyHigh(hash, words.length);
+    }
+
+    /** All bits of a key are in one word. A shift takes the lowest 6 bits of its distance. */
+    private static long selectBits(long hash) {
+      return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+    }
+
     private int computeBytes() {
-      return ENTRY_OVERHEAD_BYTES + bits.size() / Byte.SIZE;
+      return ENTRY_OVERHEAD_BYTES + words.length * Long.BYTES;
     }
   }
 

@@ -368,7 +368,7 @@ public final class Subscriber {
     BatchScanner scanner = new BatchScanner(batch);
     while (scanner.advance()) {
       if (scanner.matchesAny(filters)) {
-        messages.add(scanner.copyMessage(scanner.getSubject()));
+        messages.add(scanner.copyMessage());
       }
     }
     Frontier cursorAfter = Delivery.computeCursorAfter(batch.range());

@@ -149,6 +149,25 @@ class SubscriberTest {
     assertThat(server.<Integer>queryNode(node -> node.readCount)).isLessThan(10);
   }
 
+  /** The history is large enough for other threads to copy the matches. */
+  @Test
+  void sparseMatchesOfALongHistoryArriveInOrder() throws IOException {
+    int batchCount = 900;
+    byte[] payload = new byte[8000];
+    new Random(1).nextBytes(payload);
+    for (int index = 0; index < batchCount; index++) {
+      server.deliver(List.of(), payload, "key/" + index % 3, "other");
+    }
+    List<RawClient> clients = new ArrayList<>();
+    for (int key = 0; key < 2; key++) {
+      clients.add(subscribe(0, UNLIMITED_CREDIT, "key/" + key, "+/" + key));
+    }
+    for (int key = 0; key < 2; key++) {
+      assertThat(clients.get(key).receiveSequences(batchCount / 3))
+          .isEqualTo(listSequences(2L * key + 1, 2L * batchCount, 6));
+    }
+  }
+
   /** Subscribers are evicted, wait for readers and move between them, while traffic continues. */
   @Test
   void subscribersWithRandomCursorsAndCreditMissNothing() throws Exception {

@@ -70,6 +70,15 @@ public final class MessageReader {
     return filter.matches(index, subjectOffset, subjectLength);
   }
 
+  /** Puts the levels of the subject into {@code levels}, and returns that. */
+  public SubjectLevels readLevels(SubjectLevels levels) {
+    return levels.parse(index, subjectOffset, subjectLength);
+  }
+
+  public int getSubjectLength() {
+    return subjectLength;
+  }
+
   public byte[] copySubject() {
     return copyRange(index, subjectOffset, subjectLength);
   }

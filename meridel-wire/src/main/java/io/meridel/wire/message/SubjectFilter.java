@@ -44,6 +44,10 @@ public final class SubjectFilter {
     return new SubjectFilter(text, pattern);
   }
 
+  byte[] getPattern() {
+    return pattern;
+  }
+
   public boolean matchesEverything() {
     return pattern[0] == '#';
   }
