@@ -25,9 +25,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a Meridel cluster through the Java client. */
@@ -41,6 +43,7 @@ public final class MeridelDriver implements Driver, AutoCloseable {
   private final List<LoadPlan.Server> servers;
   private final Function<List<String>, ClientOptions> optionsFactory;
   private final Mode mode;
+  private final List<LongAdder> storedCounts;
   private final Supplier<SubscriptionOptions> subscriptionFactory;
   private final Map<Integer, MeridelClient> statusClients = new ConcurrentHashMap<>();
 
@@ -65,6 +68,7 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     this.servers = servers;
     this.optionsFactory = optionsFactory;
     this.mode = mode;
+    storedCounts = Stream.generate(LongAdder::new).limit(servers.size()).toList();
   }
 
   public static List<LoadPlan.Server> describeServers(LocalCluster cluster) {
@@ -113,7 +117,13 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     if (mode == Mode.MANY_FAULT_TOLERANT) {
       options.setThreadFactory(Thread.ofVirtual().factory());
     }
-    return new ClientPublisher(MeridelClient.connect(options), listener);
+    LongAdder storedCount = storedCounts.get(serverIndex);
+    return new ClientPublisher(
+        MeridelClient.connect(options),
+        (counter, storedOn, isHeld) -> {
+          storedCount.increment();
+          listener.onStored(counter, storedOn, isHeld);
+        });
   }
 
   @Override
@@ -145,20 +155,31 @@ public final class MeridelDriver implements Driver, AutoCloseable {
 
   @Override
   public @Nullable ServerCounters readCounters(int serverIndex) {
+    JsonNode status = fetchStatus(serverIndex);
+    return status == null
+        ? null
+        : new ServerCounters(
+            status.at("/process/cpuMicros").asLong(),
+            status.at("/traffic/sentBytes").asLong(),
+            status.at("/traffic/receivedBytes").asLong(),
+            status.at("/traffic/wideAreaReceivedBytes").asLong(),
+            status.at("/process/heapUsedBytes").asLong());
+  }
+
+  /** Counts the acknowledged messages of the publishers that were opened for a server. */
+  public long countStored(int serverIndex) {
+    return storedCounts.get(serverIndex).sum();
+  }
+
+  /** Returns the server's JSON status, or null if it does not answer. */
+  public @Nullable JsonNode fetchStatus(int serverIndex) {
     try {
       MeridelClient client =
           statusClients.computeIfAbsent(
               serverIndex,
               index ->
                   MeridelClient.connect(createOptions(index).setConnectTimeout(STATUS_TIMEOUT)));
-      JsonNode status =
-          JSON.readTree(client.getStatus().get(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-      return new ServerCounters(
-          status.at("/process/cpuMicros").asLong(),
-          status.at("/traffic/sentBytes").asLong(),
-          status.at("/traffic/receivedBytes").asLong(),
-          status.at("/traffic/wideAreaReceivedBytes").asLong(),
-          status.at("/process/heapUsedBytes").asLong());
+      return JSON.readTree(client.getStatus().get(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     } catch (MeridelException | ExecutionException | TimeoutException serverIsDown) {
       return null;
     } catch (InterruptedException e) {

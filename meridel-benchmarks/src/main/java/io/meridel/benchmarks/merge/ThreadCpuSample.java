@@ -1,6 +1,6 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.loadgen.hosts.TaskTimes;
+import io.meridel.loadgen.breakdown.TaskTimes;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,8 +4,10 @@ import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.server.config.Address;
 import java.io.PrintWriter;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -60,14 +62,21 @@ final class HostHealth {
         .toList();
   }
 
+  /** Returns the messages a second that the host of each server can carry, by server id. */
+  Map<String, Double> computeCapacities() {
+    Map<String, Double> capacities = new LinkedHashMap<>();
+    for (HostLimit limit : limits) {
+      plan.servers().stream()
+          .filter(server -> Address.parse(server.address()).host().equals(limit.host()))
+          .forEach(server -> capacities.put(server.id(), computeRate(limit)));
+    }
+    return capacities;
+  }
+
   private List<String> findSlowServerIds() {
-    return limits.stream()
-        .filter(limit -> computeRate(limit) < plan.ratePerSecond())
-        .flatMap(
-            limit ->
-                plan.servers().stream()
-                    .filter(server -> Address.parse(server.address()).host().equals(limit.host())))
-        .map(LoadPlan.Server::id)
+    return computeCapacities().entrySet().stream()
+        .filter(capacity -> capacity.getValue() < plan.ratePerSecond())
+        .map(Map.Entry::getKey)
         .toList();
   }
 

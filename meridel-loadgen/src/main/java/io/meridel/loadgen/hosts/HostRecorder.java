@@ -30,8 +30,8 @@ final class HostRecorder {
 
   private HostRecorder() {}
 
-  /** Starts from {@code initial}, or continues from the checkpoint in {@code file}. */
-  static void recordRun(HostRecord initial, Driver driver, Path file)
+  /** Starts from {@code initial}, or continues from the checkpoint in {@code file}. {@code onStart} runs first, unless the record is final or of another run. */
+  static void recordRun(HostRecord initial, Driver driver, Path file, Runnable onStart)
       throws IOException, InterruptedException, ExecutionException {
     Path lockFile = file.resolveSibling(file.getFileName() + ".lock");
     try (FileChannel channel =
@@ -46,6 +46,7 @@ final class HostRecorder {
             file + " is from a run with other arguments; use another --output-dir");
       }
       if (!earlier.isFinal()) {
+        onStart.run();
         continueRun(earlier, driver, file);
       }
     }

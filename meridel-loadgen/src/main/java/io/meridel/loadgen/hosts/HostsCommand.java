@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       RecordCommand.class,
       ProbeCommand.class,
-      VerdictCommand.class
+      VerdictCommand.class,
+ BreakdownCommand.class
     })
 public final class HostsCommand {}

@@ -7,6 +7,8 @@ import io.meridel.command.CredentialsOption;
 import io.meridel.command.Units;
 import io.meridel.loadgen.MeridelDriver;
 import io.meridel.loadgen.WorkloadOptions;
+import io.meridel.loadgen.breakdown.HostSampler;
+import io.meridel.loadgen.breakdown.Sample;
 import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.workload.RateStep;
@@ -53,7 +55,7 @@ final class RecordCommand implements Callable<Integer> {
       names = "--output-dir",
       required = true,
       paramLabel = "DIR",
-      description = "Directory for HOST.record.json.")
+      description = "Directory for HOST.record.json and HOST.samples.jsonl.")
   Path outputDirectory;
 
   @Option(
@@ -151,9 +153,15 @@ final class RecordCommand implements Callable<Integer> {
             plan.servers(),
             this::createClientOptions,
             MeridelDriver.Mode.FAULT_TOLERANT,
-            this::createSubscriptionOptions)) {
+            this::createSubscriptionOptions);
+        HostSampler sampler =
+            new HostSampler(
+                plan,
+                startEpochSecond,
+                driver,
+                outputDirectory.resolve(hostOptions.host + Sample.FILE_SUFFIX))) {
       HostRecorder.recordRun(
-          new HostRecord(plan, startEpochSecond, false, 0, agents), driver, file);
+          new HostRecord(plan, startEpochSecond, false, 0, agents), driver, file, () -> sampler.startSampling(serverIndexes));
     }
     return 0;
   }

@@ -1,22 +1,14 @@
 package io.meridel.loadgen.hosts;
 
+import io.meridel.loadgen.breakdown.HostTimes;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.stream.Stream;
 
 /** Finds the highest share of this host's CPU time that its hypervisor took, over a few samples. */
 final class StealMeter {
-  private static final Path STAT_FILE = Path.of("/proc/stat");
-
-  /** The first line has user, nice, system, idle, iowait, irq, softirq and steal: see proc(5). */
-  private static final int FIELD_COUNT = 8;
-
   private final int windowLength;
-  private final Deque<Sample> window = new ArrayDeque<>();
+  private final Deque<HostTimes> window = new ArrayDeque<>();
   private double peakShare;
 
   /** A share spans {@code windowLength} periods between samples. */
@@ -27,26 +19,17 @@ final class StealMeter {
 
   /** Takes a sample, and returns the highest share so far. */
   double samplePeakShare() throws IOException {
-    return addSample(Files.readAllLines(STAT_FILE).getFirst());
+    return addSample(HostTimes.read());
   }
 
-  double addSample(String cpuLine) {
-    long[] ticks =
-        Stream.of(cpuLine.split(" +"))
-            .skip(1)
-            .limit(FIELD_COUNT)
-            .mapToLong(Long::parseLong)
-            .toArray();
-    Sample last = new Sample(Arrays.stream(ticks).sum(), ticks[FIELD_COUNT - 1]);
+  double addSample(HostTimes last) {
     window.addLast(last);
     if (window.size() > windowLength) {
-      Sample first = window.removeFirst();
-      double stolenTicks = last.stolenTicks - first.stolenTicks;
-      peakShare =
-          Math.max(peakShare, stolenTicks / Math.max(1, last.totalTicks - first.totalTicks));
+      HostTimes first = window.removeFirst();
+      double stolenMillis = last.stolenMillis() - first.stolenMillis();
+      long totalMillis = last.computeTotalMillis() - first.computeTotalMillis();
+      peakShare = Math.max(peakShare, stolenMillis / Math.max(1, totalMillis));
     }
     return peakShare;
   }
-
-  private record Sample(long totalTicks, long stolenTicks) {}
 }

@@ -13,9 +13,7 @@ import io.meridel.loadgen.report.ReportOptions;
 import io.meridel.loadgen.workload.PayloadWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,12 +22,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code meridel hosts verdict}. */
@@ -42,11 +38,7 @@ final class VerdictCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
-  @Parameters(
-      paramLabel = "PATH",
-      arity = "1..*",
-      description = "Records, or directories to search for them.")
-  List<Path> paths;
+  @Mixin RecordPaths recordPaths = new RecordPaths();
 
   @Option(
       names = "--exclude",
@@ -68,15 +60,11 @@ final class VerdictCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Path> files = findFiles(HostRecord.FILE_SUFFIX);
-    if (files.isEmpty()) {
-      throw new CommandException("found no *" + HostRecord.FILE_SUFFIX + " in " + paths);
-    }
-    HostRecord first = HostRecord.read(files.getFirst());
-    LoadPlan plan = first.plan();
+    Map<Path, HostRecord> records = recordPaths.readRecords();
+    records.forEach(VerdictCommand::requireFinal);
+    List<HostRecord> hosts = List.copyOf(records.values());
+    LoadPlan plan = hosts.getFirst().plan();
     excludedNames.addAll(lostNames);
-    List<HostRecord> hosts =
-        files.stream().map(file -> readFinalRecord(file, files.getFirst(), first)).toList();
     List<AgentRecord> agents = collectAgents(plan, hosts);
     Analysis analysis = new Analysis(plan, agents, excludedNames);
     Report report = analysis.createReport();
@@ -86,9 +74,7 @@ final class VerdictCommand implements Callable<Integer> {
         new HostHealth(
             plan,
             hosts,
-            findFiles(HostLimit.FILE_SUFFIX).stream()
-                .map(file -> StateFiles.read(file, HostLimit.class))
-                .toList(),
+            recordPaths.readLimits(),
             report.meanPayloadBytes() / compressionRatio);
     Set<String> omittedIds = health.findUnfitServerIds();
     plan.servers().stream()
@@ -128,28 +114,12 @@ final class VerdictCommand implements Callable<Integer> {
     return hasPassed ? 0 : 1;
   }
 
-  private List<Path> findFiles(String suffix) throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (Path path : paths) {
-      try (Stream<Path> entries = Files.walk(path)) {
-        entries.filter(entry -> entry.toString().endsWith(suffix)).sorted().forEach(files::add);
-      }
-    }
-    return files;
-  }
-
-  private static HostRecord readFinalRecord(Path file, Path firstFile, HostRecord first) {
-    HostRecord record = HostRecord.read(file);
-    if (!record.isSameRun(first)) {
-      throw new CommandException(
-          file + " and " + firstFile + " are from runs with different arguments");
-    }
+  private static void requireFinal(Path file, HostRecord record) {
     if (!record.isFinal()) {
       throw new CommandException(
           file
               + " is a checkpoint; let 'meridel hosts record' finish on that host, or run it again");
     }
-    return record;
   }
 
   /** A verdict on part of the servers could hide a loss, so every server needs a final record. */

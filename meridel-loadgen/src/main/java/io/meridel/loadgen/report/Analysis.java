@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -155,6 +156,12 @@ public final class Analysis {
         .orElseThrow();
   }
 
+  /** Computes each server's percentile of the live messages that were scheduled in the seconds. */
+  public DoubleStream computePercentilesMs(int fromSecond, int toSecond, int percent) {
+    return measuredServers.stream()
+        .mapToDouble(server -> server.computePercentileMs(fromSecond, toSecond, percent));
+  }
+
   private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {
     int toSecond = Math.min(endSecond, second + TimelyCounts.INTERVAL_SECONDS);
     List<Map.Entry<String, Double>> measured = new ArrayList<>();
@@ -187,10 +194,7 @@ public final class Analysis {
   }
 
   private double computeWorstPercentileMs(int fromSecond, int toSecond, int percent) {
-    return measuredServers.stream()
-        .mapToDouble(server -> server.computePercentileMs(fromSecond, toSecond, percent))
-        .max()
-        .orElseThrow();
+    return computePercentilesMs(fromSecond, toSecond, percent).max().orElseThrow();
   }
 
   /** Filtered subscribers each get a different part of the traffic, so their counts add up. */

@@ -9,6 +9,7 @@ import io.meridel.command.CommandException;
 import io.meridel.command.CommandLines;
 import io.meridel.command.Polling;
 import io.meridel.loadgen.FakeCluster;
+import io.meridel.loadgen.breakdown.HostTimes;
 import io.meridel.loadgen.load.AgentRecord;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.server.config.ClusterConfig;
@@ -125,10 +126,10 @@ class HostsTest {
   @Test
   void stolenShareIsThePeakOfAWindow() {
     StealMeter meter = new StealMeter(2, 0.1);
-    assertThat(meter.addSample("cpu  100 0 0 100 0 0 0 900 50 0")).isEqualTo(0.1);
-    assertThat(meter.addSample("cpu  100 0 0 100 0 0 0 1000 50 0")).isEqualTo(0.1);
-    assertThat(meter.addSample("cpu  150 0 0 150 0 0 0 1000 99 0")).isEqualTo(0.5);
-    assertThat(meter.addSample("cpu  200 0 0 200 0 0 0 1000 99 0")).isEqualTo(0.5);
+    assertThat(meter.addSample(HostTimes.parse("cpu  100 0 0 100 0 0 0 900 50 0"))).isEqualTo(0.1);
+    assertThat(meter.addSample(HostTimes.parse("cpu  100 0 0 100 0 0 0 1000 50 0"))).isEqualTo(0.1);
+    assertThat(meter.addSample(HostTimes.parse("cpu  150 0 0 150 0 0 0 1000 99 0"))).isEqualTo(0.5);
+    assertThat(meter.addSample(HostTimes.parse("cpu  200 0 0 200 0 0 0 1000 99 0"))).isEqualTo(0.5);
   }
 
   private Path recordHost(LoadPlan plan, long start, int serverIndex, FakeCluster cluster)
@@ -138,7 +139,8 @@ class HostsTest {
         new HostRecord(
             plan, start, false, 0, List.of(AgentRecord.createInitial(plan.seed(), serverIndex))),
         cluster,
-        file);
+        file,
+        () -> {});
     return file;
   }
 

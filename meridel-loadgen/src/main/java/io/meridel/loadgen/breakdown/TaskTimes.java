@@ -1,4 +1,4 @@
-package io.meridel.loadgen.hosts;
+package io.meridel.loadgen.breakdown;
 
 import java.io.IOException;
 import java.nio.file.Files;
