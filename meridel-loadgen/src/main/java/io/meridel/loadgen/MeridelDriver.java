@@ -179,7 +179,8 @@ public final class MeridelDriver implements Driver, AutoCloseable {
               serverIndex,
               index ->
                   MeridelClient.connect(createOptions(index).setConnectTimeout(STATUS_TIMEOUT)));
-      return JSON.readTree(client.getStatus().get(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      return JSON.readTree(
+          client.getStatus().get(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     } catch (MeridelException | ExecutionException | TimeoutException serverIsDown) {
       return null;
     } catch (InterruptedException e) {

@@ -69,21 +69,31 @@ public final class Breakdown {
   /** Formats a line for each phase and server, with the growth of each counter in a second. */
   public String formatCsv() {
     List<String> names = new ArrayList<>(List.of(Sample.DELIVERED_COUNT, Sample.APPS));
-    List.of(Sample.WAIT_PREFIX, "queued.", Sample.HOST_PREFIX, "server.", Sample.THREAD_PREFIX, Sample.BYTES_PREFIX)
+    List.of(
+            Sample.WAIT_PREFIX,
+            "queued.",
+            Sample.HOST_PREFIX,
+            "server.",
+            Sample.THREAD_PREFIX,
+            Sample.BYTES_PREFIX)
         .forEach(prefix -> names.addAll(listNames(prefix)));
     StringBuilder text =
-        new StringBuilder("phase,server,capacity,convergedSeconds," + String.join(",", names) + "\n");
+        new StringBuilder(
+            "phase,server,capacity,convergedSeconds," + String.join(",", names) + "\n");
     for (Phase phase : phases) {
       Map<ServerSamples, String> seconds = new LinkedHashMap<>();
       Convergence merge = merges.get(phase);
       if (merge != null) {
-        merge.results.forEach(result -> seconds.put(result.server(), format("%.1f", result.seconds())));
+        merge.results.forEach(
+            result -> seconds.put(result.server(), format("%.1f", result.seconds())));
       }
       for (ServerSamples server : servers) {
         text.append(
             format(
-                "%s,%s,%.0f,%s", phase.formatName(), server.id, server.capacity, seconds.getOrDefault(server, "")));
-        names.forEach(name -> text.append(format(",%.1f", server.getSeries(name).computeRate(phase))));
+                "%s,%s,%.0f,%s",
+                phase.formatName(), server.id, server.capacity, seconds.getOrDefault(server, "")));
+        names.forEach(
+            name -> text.append(format(",%.1f", server.getSeries(name).computeRate(phase))));
         text.append('\n');
       }
     }
@@ -91,14 +101,17 @@ public final class Breakdown {
   }
 
   private void addResultRows(List<List<String>> rows) {
-    rows.add(createRow("Offered, msg/s", phase -> format("%,.0f", findOfferedRate(phase.startSecond()))));
+    rows.add(
+        createRow(
+            "Offered, msg/s", phase -> format("%,.0f", findOfferedRate(phase.startSecond()))));
     rows.add(
         createRow(
             "Stored, msg/s",
             phase ->
                 format(
                     "%,.0f",
-                    measure(server -> server.getSeries(Sample.STORED_COUNT).computeRate(phase)).sum())));
+                    measure(server -> server.getSeries(Sample.STORED_COUNT).computeRate(phase))
+                        .sum())));
     rows.add(
         createPercentileRow(
             "Delivered, msg/s",
@@ -120,7 +133,9 @@ public final class Breakdown {
                 DoubleStream.of(50, 75, 90, 100)
                     .mapToObj(percent -> formatSeconds(merge.findSeconds((int) percent)))
                     .collect(Collectors.joining(" / "))));
-    rows.add(createMergeRow("Servers within twice the limit, twice their own, neither", this::formatTimely));
+    rows.add(
+        createMergeRow(
+            "Servers within twice the limit, twice their own, neither", this::formatTimely));
     rows.add(createRow("Live p50 at the median server, ms", phase -> formatLatency(phase, 50, 50)));
     rows.add(
         createRow(
@@ -130,7 +145,9 @@ public final class Breakdown {
         createRow(
             "Servers with a p99 over 1 s",
             phase ->
-                format("%d", listLatencies(phase, 99).filter(ms -> ms >= Report.LATENCY_LIMIT_MS).count())));
+                format(
+                    "%d",
+                    listLatencies(phase, 99).filter(ms -> ms >= Report.LATENCY_LIMIT_MS).count())));
     rows.add(createGaugeRow("Peak of held messages", Sample.HELD_COUNT));
     rows.add(createGaugeRow("Peak of subscriber lag, ms", Sample.SUBSCRIBER_LAG_MILLIS));
     rows.add(
@@ -143,7 +160,9 @@ public final class Breakdown {
         createRow(
             "Servers that were ejected",
             phase ->
-                format("%.0f", measure(server -> server.getSeries(Sample.EJECTED).findMaximum(phase)).sum())));
+                format(
+                    "%.0f",
+                    measure(server -> server.getSeries(Sample.EJECTED).findMaximum(phase)).sum())));
   }
 
   private void addCoreRows(List<List<String>> rows) {
@@ -188,7 +207,11 @@ public final class Breakdown {
         (name, label) ->
             rows.add(
                 createPercentileRow(
-                    label, (server, phase) -> 100 * server.computeShare(name, phase), 50, 90, 100)));
+                    label,
+                    (server, phase) -> 100 * server.computeShare(name, phase),
+                    50,
+                    90,
+                    100)));
   }
 
   private List<List<String>> listLastServers(Convergence merge) {
@@ -321,19 +344,26 @@ public final class Breakdown {
     return createRow(
         label,
         phase ->
-            format(pattern, measure(server -> measure.applyAsDouble(server, phase)).average().orElse(0)));
+            format(
+                pattern,
+                measure(server -> measure.applyAsDouble(server, phase)).average().orElse(0)));
   }
 
   private List<String> createPercentileRow(
       String label, ToDoubleBiFunction<ServerSamples, Phase> measure, int... percents) {
     List<Integer> ranks = Arrays.stream(percents).boxed().toList();
     String heading =
-        ranks.stream().map(rank -> rank == 100 ? "highest" : rank + "%").collect(Collectors.joining(", "));
+        ranks.stream()
+            .map(rank -> rank == 100 ? "highest" : rank + "%")
+            .collect(Collectors.joining(", "));
     return createRow(
         label + " (servers: " + heading + ")",
         phase ->
             ranks.stream()
-                .map(rank -> findPercentile(measure(server -> measure.applyAsDouble(server, phase)), rank))
+                .map(
+                    rank ->
+                        findPercentile(
+                            measure(server -> measure.applyAsDouble(server, phase)), rank))
                 .map(value -> format("%,.0f", value))
                 .collect(Collectors.joining(" / ")));
   }

@@ -92,7 +92,8 @@ final class Convergence {
     double second =
         delivered.findSecond(
             healSecond,
-            time -> delivered.getValue(time) >= Math.floor(countStored(time - ALLOWED_LAG_SECONDS)));
+            time ->
+                delivered.getValue(time) >= Math.floor(countStored(time - ALLOWED_LAG_SECONDS)));
     return new Result(server, backlogCount, second - healSecond);
   }
 

@@ -69,7 +69,8 @@ public final class HostSampler implements AutoCloseable {
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     } catch (IOException e) {
-      LoggerFactory.getLogger(HostSampler.class).warn("cannot add a sample to {}: {}", file, e.toString());
+      LoggerFactory.getLogger(HostSampler.class)
+          .warn("cannot add a sample to {}: {}", file, e.toString());
     }
   }
 
@@ -87,9 +88,11 @@ public final class HostSampler implements AutoCloseable {
       JsonNode status, Map<String, Long> counters, Map<String, Long> gauges) {
     status
         .path("backlogWaitMillis")
-        .forEachEntry((reason, millis) -> counters.put(Sample.WAIT_PREFIX + reason, millis.asLong()));
+        .forEachEntry(
+            (reason, millis) -> counters.put(Sample.WAIT_PREFIX + reason, millis.asLong()));
     for (JsonNode link : status.at("/traffic/links")) {
-      String area = link.path("site").equals(status.path("site")) ? " in the site" : " between sites";
+      String area =
+          link.path("site").equals(status.path("site")) ? " in the site" : " between sites";
       for (String direction : List.of("sent", "received")) {
         counters.merge(
             Sample.BYTES_PREFIX + link.path("lane").asText() + " " + direction + area,
@@ -101,7 +104,8 @@ public final class HostSampler implements AutoCloseable {
     gauges.put(Sample.HELD_COUNT, status.path("heldCount").asLong());
     gauges.put(Sample.VIEW_SIZE, (long) status.at("/view/members").size());
     gauges.put(Sample.EJECTED, status.at("/admission/ejected").asLong());
-    gauges.put(Sample.SUBSCRIBER_LAG_MILLIS, status.at("/slowestSubscriptions/0/lagMillis").asLong());
+    gauges.put(
+        Sample.SUBSCRIBER_LAG_MILLIS, status.at("/slowestSubscriptions/0/lagMillis").asLong());
     gauges.put(Sample.PID, status.at("/process/pid").asLong());
   }
 

@@ -28,10 +28,14 @@ record Phase(Kind kind, double startSecond, double endSecond) {
     List<Phase> faults = new ArrayList<>();
     List<String> ids = plan.servers().stream().map(LoadPlan.Server::id).toList();
     for (LoadPlan.Split split :
-        plan.splits().stream().sorted(Comparator.comparingInt(LoadPlan.Split::startSecond)).toList()) {
+        plan.splits().stream()
+            .sorted(Comparator.comparingInt(LoadPlan.Split::startSecond))
+            .toList()) {
       boolean isDown =
-          split.sides().stream().allMatch(side -> side.size() == 1 && ids.contains(side.getFirst()));
-      Phase fault = new Phase(isDown ? Kind.DOWN : Kind.SPLIT, split.startSecond(), split.endSecond());
+          split.sides().stream()
+              .allMatch(side -> side.size() == 1 && ids.contains(side.getFirst()));
+      Phase fault =
+          new Phase(isDown ? Kind.DOWN : Kind.SPLIT, split.startSecond(), split.endSecond());
       if (!faults.isEmpty()
           && fault.isFlapping()
           && faults.getLast().isFlapping()
@@ -70,7 +74,11 @@ record Phase(Kind kind, double startSecond, double endSecond) {
 
   String formatName() {
     return String.format(
-        Locale.ROOT, "%s %.0f-%.0f s", kind.name().toLowerCase(Locale.ROOT), startSecond, endSecond);
+        Locale.ROOT,
+        "%s %.0f-%.0f s",
+        kind.name().toLowerCase(Locale.ROOT),
+        startSecond,
+        endSecond);
   }
 
   private boolean isFlapping() {

@@ -56,7 +56,8 @@ public record Sample(
   /** Skips a line that a power loss has cut off. */
   static List<Sample> readAll(Path file) throws IOException {
     List<Sample> samples = new ArrayList<>();
-    for (String line : new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList()) {
+    for (String line :
+        new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList()) {
       try {
         samples.add(StateFiles.MAPPER.readValue(line, Sample.class));
       } catch (JsonProcessingException tornLine) {

@@ -34,7 +34,8 @@ public final class ServerSamples {
       for (Sample sample : Sample.readAll(file)) {
         servers
             .computeIfAbsent(
-                sample.server(), id -> new ServerSamples(id, capacities.getOrDefault(id, Double.NaN)))
+                sample.server(),
+                id -> new ServerSamples(id, capacities.getOrDefault(id, Double.NaN)))
             .addSample(sample);
       }
     }
@@ -64,7 +65,9 @@ public final class ServerSamples {
   /** Returns the fraction of the host's cores that the counter {@code name} of the host took. */
   double computeHostFraction(String name, Phase phase) {
     return computeShare(name, phase)
-        / listNames(Sample.HOST_PREFIX).stream().mapToDouble(part -> computeShare(part, phase)).sum();
+        / listNames(Sample.HOST_PREFIX).stream()
+            .mapToDouble(part -> computeShare(part, phase))
+            .sum();
   }
 
   /** Returns whether the server's process at the end of {@code phase} is not that of its start. */
@@ -78,7 +81,8 @@ public final class ServerSamples {
     Map<String, Double> waits = new TreeMap<>();
     listNames(Sample.WAIT_PREFIX)
         .forEach(
-            name -> waits.put(name.substring(Sample.WAIT_PREFIX.length()), computeShare(name, phase)));
+            name ->
+                waits.put(name.substring(Sample.WAIT_PREFIX.length()), computeShare(name, phase)));
     return waits;
   }
 

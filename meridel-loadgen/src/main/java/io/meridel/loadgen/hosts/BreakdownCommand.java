@@ -46,9 +46,14 @@ final class BreakdownCommand implements Callable<Integer> {
     double storedBytesPerMessage =
         plan.workload().computeMeanSizeBytes()
             / PayloadWriter.measureCompressionRatio(plan.workload(), plan.seed());
-    HostHealth health = new HostHealth(plan, hosts, recordPaths.readLimits(), storedBytesPerMessage);
+    HostHealth health =
+        new HostHealth(plan, hosts, recordPaths.readLimits(), storedBytesPerMessage);
     Breakdown breakdown =
-        new Breakdown(plan, createAnalysis(plan, hosts), ServerSamples.readAll(recordPaths.requireFiles(Sample.FILE_SUFFIX), health.computeCapacities()));
+        new Breakdown(
+            plan,
+            createAnalysis(plan, hosts),
+            ServerSamples.readAll(
+                recordPaths.requireFiles(Sample.FILE_SUFFIX), health.computeCapacities()));
     command.commandLine().getOut().print(breakdown.formatTables());
     command.commandLine().getOut().flush();
     if (serversFile != null) {

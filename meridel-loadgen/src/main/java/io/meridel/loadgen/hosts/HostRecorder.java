@@ -30,7 +30,10 @@ final class HostRecorder {
 
   private HostRecorder() {}
 
-  /** Starts from {@code initial}, or continues from the checkpoint in {@code file}. {@code onStart} runs first, unless the record is final or of another run. */
+  /**
+   * Starts from {@code initial}, or continues from the checkpoint in {@code file}. {@code onStart}
+   * runs first, unless the record is final or of another run.
+   */
   static void recordRun(HostRecord initial, Driver driver, Path file, Runnable onStart)
       throws IOException, InterruptedException, ExecutionException {
     Path lockFile = file.resolveSibling(file.getFileName() + ".lock");

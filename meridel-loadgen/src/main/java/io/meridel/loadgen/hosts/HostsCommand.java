@@ -16,6 +16,6 @@ import picocli.CommandLine.Command;
       RecordCommand.class,
       ProbeCommand.class,
       VerdictCommand.class,
- BreakdownCommand.class
+      BreakdownCommand.class
     })
 public final class HostsCommand {}

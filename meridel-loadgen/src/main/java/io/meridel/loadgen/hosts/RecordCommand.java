@@ -149,11 +149,11 @@ final class RecordCommand implements Callable<Integer> {
     List<AgentRecord> agents =
         serverIndexes.stream().map(index -> AgentRecord.createInitial(plan.seed(), index)).toList();
     try (MeridelDriver driver =
-        new MeridelDriver(
-            plan.servers(),
-            this::createClientOptions,
-            MeridelDriver.Mode.FAULT_TOLERANT,
-            this::createSubscriptionOptions);
+            new MeridelDriver(
+                plan.servers(),
+                this::createClientOptions,
+                MeridelDriver.Mode.FAULT_TOLERANT,
+                this::createSubscriptionOptions);
         HostSampler sampler =
             new HostSampler(
                 plan,
@@ -161,7 +161,10 @@ final class RecordCommand implements Callable<Integer> {
                 driver,
                 outputDirectory.resolve(hostOptions.host + Sample.FILE_SUFFIX))) {
       HostRecorder.recordRun(
-          new HostRecord(plan, startEpochSecond, false, 0, agents), driver, file, () -> sampler.startSampling(serverIndexes));
+          new HostRecord(plan, startEpochSecond, false, 0, agents),
+          driver,
+          file,
+          () -> sampler.startSampling(serverIndexes));
     }
     return 0;
   }

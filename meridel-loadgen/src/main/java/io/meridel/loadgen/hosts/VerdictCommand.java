@@ -72,10 +72,7 @@ final class VerdictCommand implements Callable<Integer> {
     double compressionRatio = PayloadWriter.measureCompressionRatio(plan.workload(), plan.seed());
     HostHealth health =
         new HostHealth(
-            plan,
-            hosts,
-            recordPaths.readLimits(),
-            report.meanPayloadBytes() / compressionRatio);
+            plan, hosts, recordPaths.readLimits(), report.meanPayloadBytes() / compressionRatio);
     Set<String> omittedIds = health.findUnfitServerIds();
     plan.servers().stream()
         .filter(server -> server.isNamedIn(excludedNames))

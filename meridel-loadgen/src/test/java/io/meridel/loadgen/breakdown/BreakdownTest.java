@@ -42,7 +42,9 @@ class BreakdownTest {
       capacities.put(id, index == 1 ? 2600.0 : 6000);
     }
     List<AgentRecord> records =
-        IntStream.range(0, SERVER_COUNT).mapToObj(index -> AgentRecord.createInitial(1, index)).toList();
+        IntStream.range(0, SERVER_COUNT)
+            .mapToObj(index -> AgentRecord.createInitial(1, index))
+            .toList();
 
     Breakdown breakdown =
         new Breakdown(
@@ -95,16 +97,23 @@ class BreakdownTest {
     for (long second = 0; second <= 100; second++) {
       long mergeSeconds = Math.max(0, second - 30);
       long backlogCount =
-          Math.max(0, Math.clamp(second - 10, 0, 20) * RATE / 2 - mergeSeconds * (mergeRate - RATE));
+          Math.max(
+              0, Math.clamp(second - 10, 0, 20) * RATE / 2 - mergeSeconds * (mergeRate - RATE));
       Map<String, Long> counters =
           Map.of(
-              Sample.STORED_COUNT, second * RATE / SERVER_COUNT,
-              Sample.SERVER_USER, second % 80 * 500,
-              Sample.HOST_IDLE, second * 3000,
-              Sample.HOST_STEAL, second * 1000,
-              Sample.WAIT_PREFIX + "range", mergeSeconds * 250);
+              Sample.STORED_COUNT,
+              second * RATE / SERVER_COUNT,
+              Sample.SERVER_USER,
+              second % 80 * 500,
+              Sample.HOST_IDLE,
+              second * 3000,
+              Sample.HOST_STEAL,
+              second * 1000,
+              Sample.WAIT_PREFIX + "range",
+              mergeSeconds * 250);
       Map<String, Long> gauges =
-          Map.of(Sample.DELIVERED_COUNT, 500 + second * RATE - backlogCount, Sample.PID, second / 80);
+          Map.of(
+              Sample.DELIVERED_COUNT, 500 + second * RATE - backlogCount, Sample.PID, second / 80);
       lines.append(StateFiles.MAPPER.writeValueAsString(new Sample(id, second, counters, gauges)));
       lines.append(second == 50 ? "\n{\"server\": \"torn\n" : "\n");
     }
