@@ -9,8 +9,8 @@ in one task of the protocol thread. 15 of the 22 thread dumps that were in such 
 
 **Fix.** One search covers all duplicates (`StreamTable.expandUpTo`), with the same result.
 
-**Open:** the reader still makes such a search for each spilled message, which 4 of those dumps showed. A poll returns after 256 messages, but the covered ones that it skips in one chunk do not count.
+The reader also made such a search for each spilled message, which 4 of those dumps showed. It now makes [one for each read](../spill-index-on-disk.md).
 
 **Cost.** None.
 
-**Test.** `SpillScenarioTest.cursorImpliesManyDuplicatesInOneSearchOfTheStreams` counts 25,133 visits without the fix, and 7,685 with it. `readOfSpillFilesSearchesNoStreamsForEachMessage` is expected to fail.
+**Test.** `SpillScenarioTest.cursorImpliesManyDuplicatesInOneSearchOfTheStreams` counts 25,133 visits without the fix, and 7,685 with it. `readOfSpillFilesSearchesNoStreamsForEachMessage` covers the messages.

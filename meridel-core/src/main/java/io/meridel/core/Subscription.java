@@ -31,6 +31,11 @@ public interface Subscription {
     return false;
   }
 
+  /** Returns whether its batches come from spill files, and so are shared with no other reader. */
+  default boolean isReadingSpillFiles() {
+    return false;
+  }
+
   /** Returns an upper bound of the size of the batch that {@link #readBatch} would pass. */
   default int estimateBatchBytes(Messages messages) {
     return MessageLimits.MAX_BATCH_BYTES;

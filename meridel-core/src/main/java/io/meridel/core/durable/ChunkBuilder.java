@@ -26,11 +26,14 @@ final class ChunkBuilder {
   /** A reader decompresses a whole excerpt for one message, and smaller ones compress badly. */
   private static final int MAX_EXCERPT_BYTES = 64 << 10;
 
+  /** A reader matches each subject of an excerpt. */
+  private static final int MAX_EXCERPT_MESSAGES = 128;
+
+  /** An estimate for the numbers of a filter in the index, and for each of its streams. */
+  private static final int INDEX_FIELD_BYTES = 16;
+
   private static final ProducerId OMITTED_PRODUCER = ProducerId.createControl(0);
   private static final byte[] NO_BYTES = new byte[0];
-
-  /** The index of a file that has been written, and the offset of its block. */
-  record Result(ChunkIndex index, long indexOffset) {}
 
   private static final class FilterMatches {
     final List<Integer> entryIndexes = new ArrayList<>();
@@ -41,6 +44,7 @@ final class ChunkBuilder {
   private final List<byte[]> entries = new ArrayList<>();
   private final Map<String, FilterMatches> matchesByFilter = new TreeMap<>();
   private final List<ChunkIndex.Duplicate> duplicates = new ArrayList<>();
+  private List<ChunkIndex.Matches> replacedMatches = List.of();
   private long messageBytes;
   private long encodedBytes;
 
@@ -48,6 +52,7 @@ final class ChunkBuilder {
     return entries.isEmpty() && duplicates.isEmpty();
   }
 
+  /** Returns an estimate of the size of the file. */
   long getEncodedBytes() {
     return encodedBytes;
   }
@@ -78,17 +83,27 @@ final class ChunkBuilder {
 
   void addDuplicates(List<ChunkIndex.Duplicate> added) {
     duplicates.addAll(added);
+    encodedBytes += (long) ChunkIndex.DUPLICATE_BYTES * added.size();
+  }
+
+  /** Returns the index entries that {@link #addChunk} has copied. */
+  List<ChunkIndex.Matches> getReplacedMatches() {
+    return replacedMatches;
   }
 
   /**
-   * Adds what {@code chunk} still indexes. Returns false, and adds nothing, if that is unreadable.
+   * Adds the duplicates of {@code file} and its matches of {@code filters}. Returns false, and adds
+   * nothing, if those are unreadable.
    */
-  boolean addChunk(SpillChunk.Selection chunk, SpillFiles files) {
-    Optional<List<SpillEntry>> stored = chunk.readEntries(files);
-    if (stored.isEmpty()) {
+  boolean addChunk(ChunkFile file, List<String> filters) {
+    Optional<List<ChunkIndex.Matches>> matches = file.readMatches(filters);
+    Optional<List<SpillEntry>> stored = matches.flatMap(file::readEntries);
+    Optional<List<ChunkIndex.Duplicate>> storedDuplicates = file.readDuplicates();
+    if (stored.isEmpty() || storedDuplicates.isEmpty()) {
       return false;
     }
-    FilterTrie<String> trie = chunk.createTrie();
+    replacedMatches = matches.orElseThrow();
+    FilterTrie<String> trie = SourceBatch.createMatchTrie(replacedMatches);
     try (BatchAssembler assembler = new BatchAssembler(Compression.ZSTD)) {
       for (SpillEntry entry : stored.get()) {
         switch (entry) {
@@ -98,11 +113,12 @@ final class ChunkBuilder {
         }
       }
     }
-    addDuplicates(chunk.duplicates());
+    addDuplicates(storedDuplicates.get());
     return true;
   }
 
-  Result writeBlocks(long chunkId, SpillFiles.BlockWriter writer) {
+  /** Appends the entries, and returns their index. */
+  ChunkIndex writeEntries(long chunkId, SpillFiles.BlockWriter writer) {
     List<Long> offsets = new ArrayList<>();
     entries.forEach(entry -> offsets.add(writer.appendBlock(entry)));
     List<ChunkIndex.Matches> matches = new ArrayList<>();
@@ -114,23 +130,27 @@ final class ChunkBuilder {
                     Frontier.copyOf(match.lastSequences),
                     match.messageBytes,
                     match.entryIndexes.stream().map(offsets::get).toList())));
-    ChunkIndex index = new ChunkIndex(chunkId, messageBytes, matches, duplicates);
-    return new Result(index, writer.appendBlock(ChunkIndex.CODEC.encode(index)));
+    return new ChunkIndex(chunkId, messageBytes, matches, duplicates);
   }
 
   /** Indexes a message of the next entry. */
   private void recordMatch(String filter, long stream, long sequence, int byteCount) {
     FilterMatches match = matchesByFilter.computeIfAbsent(filter, _ -> new FilterMatches());
+    if (match.entryIndexes.isEmpty()) {
+      encodedBytes += INDEX_FIELD_BYTES + filter.length();
+    }
     if (match.entryIndexes.isEmpty() || match.entryIndexes.getLast() != entries.size()) {
       match.entryIndexes.add(entries.size());
+      encodedBytes += Integer.BYTES;
     }
+    encodedBytes += match.lastSequences.containsKey(stream) ? 0 : INDEX_FIELD_BYTES;
     match.lastSequences.merge(stream, sequence, Math::max);
     match.messageBytes += byteCount;
   }
 
   private void addEntry(SpillEntry entry) {
     entries.add(SpillEntry.CODEC.encode(entry));
-    encodedBytes += entries.getLast().length;
+    encodedBytes += 2L * Integer.BYTES + entries.getLast().length;
   }
 
   /** Splits the selected messages of one batch into excerpts. */
@@ -142,6 +162,7 @@ final class ChunkBuilder {
     private final MessageBlockBuilder block = new MessageBlockBuilder();
     private final List<ProducerRun> runs = new ArrayList<>();
     private int firstIndex;
+    private int messageCount;
 
     ExcerptWriter(SourceBatch source, BatchAssembler assembler) {
       this.source = source;
@@ -168,7 +189,7 @@ final class ChunkBuilder {
       for (String filter : filters) {
         recordMatch(filter, header.stream(), header.firstSequence() + reader.getIndex(), byteCount);
       }
-      if (block.size() >= MAX_EXCERPT_BYTES) {
+      if (++messageCount == MAX_EXCERPT_MESSAGES || block.size() >= MAX_EXCERPT_BYTES) {
         finishExcerpt();
       }
     }
@@ -201,6 +222,7 @@ final class ChunkBuilder {
               source.cursorBefore(), source.viewId(), source.nextViewId(), bytes));
       block.clear();
       runs.clear();
+      messageCount = 0;
     }
   }
 }

@@ -6,7 +6,7 @@ import io.meridel.wire.message.MessageId;
 import java.util.List;
 
 /**
- * The last block of a spill file, which describes its chunk: entries in delivery order.
+ * The index of a chunk, which is a spill file's entries in delivery order, or one page of it.
  *
  * @param id orders the chunks, and stays when one is rewritten
  * @param messageBytes the uncompressed size of the chunk's messages
@@ -15,6 +15,9 @@ import java.util.List;
 public record ChunkIndex(
     long id, long messageBytes, List<Matches> matches, List<Duplicate> duplicates) {
   static final Codec<ChunkIndex> CODEC = Codec.derive(ChunkIndex.class);
+
+  /** An estimate of the encoded size of a {@link Duplicate}. */
+  static final int DUPLICATE_BYTES = 32;
 
   /**
    * The messages that match one filter.

@@ -15,7 +15,6 @@ import io.meridel.core.subscription.CursorQueue;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,16 +38,6 @@ import org.jspecify.annotations.Nullable;
  * scan index of a {@link SpillStore} on.
  */
 public final class DurablePins implements HistoryPins {
-  /**
-   * The scan trails the head by an eighth of the budget, but stays within the page cache's reach.
-   */
-  private static final long MAX_SCAN_DISTANCE_BYTES = 1L << 30;
-
-  private static final int SAMPLES_PER_SCAN_DISTANCE = 8;
-
-  /** The journal's durable end when the log had the position {@code logPosition}. */
-  private record Sample(long logPosition, long journalIndex, long takenAtMicros) {}
-
   private final Context context;
   private final Journal journal;
   private final CursorLocator locator;
@@ -60,7 +49,8 @@ public final class DurablePins implements HistoryPins {
   private final FilteredCopies filteredCopies;
   private final SpillStore store;
   private final SpillScanner scanner;
-  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final SpillBuffers buffers;
+  private final ScanSchedule schedule;
 
   /** The filtered copies whose spilled bytes may exceed their limits. */
   private final LinkedHashSet<String> uncountedNames = new LinkedHashSet<>();
@@ -73,10 +63,6 @@ public final class DurablePins implements HistoryPins {
   private boolean counting;
   private boolean limitChanged;
   private long limitsCheckedAtMicros;
-  private long dueIndex;
-
-  /** Taken when more than the scan's distance was found pinned after {@code dueIndex}. */
-  private @Nullable Sample excessSample;
 
   /** No scan has passed this journal index. */
   private long scanLimitIndex;
@@ -99,6 +85,8 @@ public final class DurablePins implements HistoryPins {
     unfilteredCursors = new CursorQueue(locator, true);
     filteredCopies = new FilteredCopies(locator);
     store = new SpillStore(context, journal, locator.streams(), filteredCopies, this::addGap);
+    schedule = new ScanSchedule(context, journal, space);
+    buffers = new SpillBuffers(context);
     scanner = new SpillScanner(context, locator, batchSource, space, filteredCopies, store);
   }
 
@@ -122,8 +110,18 @@ public final class DurablePins implements HistoryPins {
         .toList();
   }
 
-  /** Returns some of the copies that need the record at {@link #getLimitIndex}. */
+  /**
+   * Returns some of the copies that need the record at {@link #getLimitIndex}, and in a full log
+   * those with the largest backlog in the spill files.
+   */
   public List<String> listLimitingNames() {
+    Stream<Member> spilled = space.isFull() ? store.streamLargestDurables() : Stream.empty();
+    return Stream.concat(listLowestNames().stream(), spilled.map(member -> member.getCopy().name()))
+        .distinct()
+        .toList();
+  }
+
+  private List<String> listLowestNames() {
     if (unfilteredCursors.getLowestIndex() <= getFilteredIndex()) {
       return unfilteredCursors.getLowestIndex() < journal.getDurableEnd()
           ? unfilteredCursors.listLowest()
@@ -133,7 +131,7 @@ public final class DurablePins implements HistoryPins {
     if (blocking != null && !blocking.isSessionPin()) {
       return List.of(blocking.getCopy().name());
     }
-    return store.getScanIndex() < dueIndex
+    return store.getScanIndex() < schedule.getDueIndex()
         ? filteredCopies.cursors.listLowest().stream()
             .filter(name -> !SessionPins.isPinName(name))
             .toList()
@@ -142,14 +140,16 @@ public final class DurablePins implements HistoryPins {
 
   /** Returns whether {@link #getLimitIndex} will rise without any acknowledgement. */
   public boolean isAdvancing() {
-    return getFilteredIndex() < Math.min(dueIndex, unfilteredCursors.getLowestIndex())
+    return getFilteredIndex() < Math.min(schedule.getDueIndex(), unfilteredCursors.getLowestIndex())
         && scanner.hasSpace()
         && !isScanPaused();
   }
 
   /** Returns whether the scan is behind its distance from the head, and waits for no copy. */
   boolean isScanning() {
-    return getFilteredIndex() < dueIndex && scanner.getBlockingMember() == null && !isScanPaused();
+    return getFilteredIndex() < schedule.getDueIndex()
+        && scanner.getBlockingMember() == null
+        && !isScanPaused();
   }
 
   boolean isScanPaused() {
@@ -341,12 +341,12 @@ public final class DurablePins implements HistoryPins {
 
   /** Lets the scan pass all that is delivered now, without waiting for the log to grow. */
   public void scanToHead() {
-    dueIndex = journal.getDurableEnd();
+    schedule.advanceToHead();
   }
 
   public void completeRecovery() {
-    dueIndex = journal.getDurableEnd();
-    scanLimitIndex = dueIndex;
+    schedule.advanceToHead();
+    scanLimitIndex = schedule.getDueIndex();
     store.completeRecovery();
   }
 
@@ -363,6 +363,7 @@ public final class DurablePins implements HistoryPins {
     return new DurableReader(
         this,
         store,
+        buffers,
         context.getLog().getSpillFiles(),
         locator,
         name,
@@ -398,9 +399,10 @@ public final class DurablePins implements HistoryPins {
     unfilteredCursors.refreshLowest(journal.getFirstIndex());
     store.releaseAcknowledged();
     store.retryUnreadFiles();
+    buffers.startReads();
     // A full log does not grow, and the scan still adds to the spill files.
     boolean due =
-        takeSample()
+        schedule.takeSample()
             || limitChanged
             || (!space.hasFreeSpace()
                 && context.getAge(limitsCheckedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS);
@@ -410,24 +412,16 @@ public final class DurablePins implements HistoryPins {
       checkLimits(limitListener);
     }
     countSpilledBytes(limitListener);
-    limitPinnedDistance();
-    long endIndex = filteredCopies.hasOnlySessionPins() ? findSessionDueIndex() : dueIndex;
+    schedule.limitPinnedBytes(
+        getFilteredIndex() >= schedule.getDueIndex()
+            && getFilteredIndex() < unfilteredCursors.getLowestIndex(),
+        filteredCopies.hasSessionPins());
+    long endIndex =
+        filteredCopies.hasOnlySessionPins()
+            ? schedule.findSessionDueIndex()
+            : schedule.getDueIndex();
     scanLimitIndex = Math.max(scanLimitIndex, endIndex);
     scanner.startJob(isScanPaused() ? 0 : endIndex);
-  }
-
-  /**
-   * A pinned session is far behind, so its scan does not wait for acknowledgements. It waits only
-   * for the record of an added filter, which follows that filter's start.
-   */
-  private long findSessionDueIndex() {
-    long index = dueIndex;
-    for (Sample sample : samples) {
-      if (context.getAge(sample.takenAtMicros()) >= Timing.REFRESH_INTERVAL_MICROS) {
-        index = Math.max(index, sample.journalIndex());
-      }
-    }
-    return index;
   }
 
   /** Returns a frontier that covers all that the scan has passed, or is about to. */
@@ -480,45 +474,6 @@ public final class DurablePins implements HistoryPins {
     scanner.markChanged(member);
   }
 
-  private long getScanDistanceBytes() {
-    return Math.min(MAX_SCAN_DISTANCE_BYTES, context.getLog().getBudgetBytes() / 8);
-  }
-
-  /**
-   * The samples measure appends. They miss held batches, which are delivered long after that, and
-   * the unused part of a segment from a larger budget. The delay is that of {@link
-   * #findSessionDueIndex}.
-   */
-  private void limitPinnedDistance() {
-    if (getFilteredIndex() < dueIndex
-        || getFilteredIndex() >= unfilteredCursors.getLowestIndex()
-        || space.getBytesAfterPin() <= 2 * getScanDistanceBytes()) {
-      excessSample = null;
-    } else if (excessSample == null) {
-      excessSample =
-          new Sample(
-              context.getLog().getAppendedPosition(), journal.getDurableEnd(), context.getNow());
-    } else if (context.getAge(excessSample.takenAtMicros()) >= Timing.REFRESH_INTERVAL_MICROS) {
-      dueIndex = Math.max(dueIndex, excessSample.journalIndex());
-      excessSample = null;
-    }
-  }
-
-  /** Returns whether the log has grown enough for a new sample. */
-  private boolean takeSample() {
-    long position = context.getLog().getAppendedPosition();
-    long distanceBytes = getScanDistanceBytes();
-    if (!samples.isEmpty()
-        && position - samples.getLast().logPosition() < distanceBytes / SAMPLES_PER_SCAN_DISTANCE) {
-      return false;
-    }
-    samples.add(new Sample(position, journal.getDurableEnd(), context.getNow()));
-    while (position - samples.getFirst().logPosition() > distanceBytes) {
-      dueIndex = Math.max(dueIndex, samples.removeFirst().journalIndex());
-    }
-    return true;
-  }
-
   private void checkLimits(Consumer<DurableCopy> limitListener) {
     // For each journal index, the closed segments after the one that contains it.
     TreeMap<Long, Long> laterBytesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
@@ -534,7 +489,7 @@ public final class DurablePins implements HistoryPins {
       LongPredicate exceedsLimit =
           index -> laterBytesByEnd.ceilingEntry(index).getValue() > copy.limitBytes();
       if (member != null) {
-        if (member.mayExceedLimit(store.sumUnacknowledgedBytes(member))) {
+        if (member.spilledBytesEstimate > copy.limitBytes()) {
           uncountedNames.add(name);
         }
       } else if (exceedsLimit.test(unfilteredCursors.getLowerBound(name))
@@ -554,12 +509,11 @@ public final class DurablePins implements HistoryPins {
       return;
     }
     counting = true;
-    Frontier cursor = member.getCopy().cursor();
-    long upperBoundBytes = store.sumUnacknowledgedBytes(member);
+    long previousEstimate = member.spilledBytesEstimate;
     LongConsumer onCounted =
         byteCount -> {
           counting = false;
-          member.lastCount = new FilteredCopies.Count(cursor, upperBoundBytes - byteCount);
+          member.spilledBytesEstimate += byteCount - previousEstimate;
           DurableCopy copy = member.getCopy();
           if (member.equals(filteredCopies.findMember(copy.name()))
               && copy.limitBytes() > 0

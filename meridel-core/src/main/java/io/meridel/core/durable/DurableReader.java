@@ -1,21 +1,20 @@
 package io.meridel.core.durable;
 
 import io.meridel.core.Subscription;
+import io.meridel.core.durable.ChunkSlice.Candidate;
+import io.meridel.core.durable.ChunkSlice.LossCandidate;
+import io.meridel.core.durable.ChunkSlice.MessageCandidate;
 import io.meridel.core.durable.FilteredCopies.Member;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.log.SpillFiles;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
-import io.meridel.core.subscription.FilterTrie;
 import io.meridel.wire.Batch;
-import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.MessageId;
-import io.meridel.wire.message.MessageIdResolver;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,42 +22,24 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a durable subscription from the journal, and from the spill files whenever the history
  * floor has passed its cursor. The files have only matching messages and losses, and no views.
  */
-final class DurableReader implements Subscription {
-  /** An event that the cursor may cover, with the batch of its messages. */
-  private sealed interface Candidate {
-    Frontier getPosition();
-  }
-
-  private record MessageCandidate(SourceBatch source, long sequence, MessageId id)
-      implements Candidate {
-    @Override
-    public Frontier getPosition() {
-      return Frontier.of(source.batch().header().stream(), sequence);
-    }
-  }
-
-  private record LossCandidate(SpillEntry.Loss loss) implements Candidate {
-    @Override
-    public Frontier getPosition() {
-      return loss.position();
-    }
-  }
-
+final class DurableReader implements Subscription, SpillBuffers.Reader {
   private final DurablePins pins;
   private final SpillStore store;
+  private final SpillBuffers buffers;
   private final SpillFiles files;
   private final Journal journal;
   private final StreamTable streams;
   private final String name;
   private final Function<Frontier, Subscription> journalOpener;
   private final Predicate<Frontier> redirect;
-  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
 
   /** The last message of each producer of which the cursor covers a duplicate. */
   private final Map<ProducerId, Long> coveredMarks = new HashMap<>();
@@ -68,13 +49,28 @@ final class DurableReader implements Subscription {
 
   private Frontier cursor;
 
+  /** The last argument of {@link #advanceCursor}, which the cursor implies. */
+  private Frontier lastPosition = Frontier.EMPTY;
+
+  /** The buffered events. The cursor covered none of them when they were read. */
+  private ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
+
+  /** The chunk that was read last. Its entries from {@link #nextOffset} on are unread. */
+  private @Nullable SpillChunk currentChunk;
+
+  private long nextOffset;
+
+  /** Set while the chunks from {@link #duplicatesChunkId} on may add to {@link #coveredMarks}. */
+  private @Nullable Frontier coveredDuplicates;
+
+  private long duplicatesChunkId;
+
   /** Set while the candidates may follow missing messages. It covers those that do not. */
   private @Nullable Frontier gap;
 
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
   private @Nullable Messages polledMessages;
-  private long minChunkId;
   private boolean loading;
   private boolean unreadable;
   private boolean closed;
@@ -82,6 +78,7 @@ final class DurableReader implements Subscription {
   DurableReader(
       DurablePins pins,
       SpillStore store,
+      SpillBuffers buffers,
       SpillFiles files,
       CursorLocator locator,
       String name,
@@ -91,6 +88,7 @@ final class DurableReader implements Subscription {
     this.redirect = redirect;
     this.pins = pins;
     this.store = store;
+    this.buffers = buffers;
     this.files = files;
     this.journal = locator.journal();
     this.streams = locator.streams();
@@ -102,6 +100,7 @@ final class DurableReader implements Subscription {
 
   @Override
   public @Nullable Event poll() {
+    polledBatch = null;
     while (!closed && !loading) {
       if (journalReader != null) {
         Event event = journalReader.poll();
@@ -116,9 +115,16 @@ final class DurableReader implements Subscription {
         markCoveredDuplicates();
       } else if (!candidates.isEmpty()) {
         Event event = takeCandidate();
+        if (candidates.isEmpty()) {
+          releaseBuffer();
+        } else {
+          buffers.recordUse(this);
+        }
         if (event != null) {
           return event;
         }
+      } else if (coveredDuplicates != null) {
+        loadDuplicates(coveredDuplicates);
       } else if (!openNextSource()) {
         boolean redirected = redirect.test(cursor);
         if (redirected || !loadChunkBeforeGap()) {
@@ -135,8 +141,21 @@ final class DurableReader implements Subscription {
     if (journalReader != null) {
       journalReader.readBatch(messages, callback);
     } else {
-      callback.accept(messages.equals(polledMessages) ? polledBatch : null);
+      Batch batch = messages.equals(polledMessages) ? polledBatch : null;
+      polledBatch = null;
+      callback.accept(batch);
     }
+  }
+
+  @Override
+  public boolean isReadingSpillFiles() {
+    return journalReader == null;
+  }
+
+  @Override
+  public void evictBuffer() {
+    nextOffset = candidates.element().offset();
+    candidates = new ArrayDeque<>(0);
   }
 
   @Override
@@ -179,6 +198,7 @@ final class DurableReader implements Subscription {
   @Override
   public void close() {
     closed = true;
+    releaseBuffer();
     if (journalReader != null) {
       journalReader.close();
     }
@@ -198,7 +218,7 @@ final class DurableReader implements Subscription {
     if (unreadable || member == null || !store.isCompleteAfter(member, cursor)) {
       return false;
     }
-    Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
+    Optional<SpillChunk> chunk = findUnreadChunk(member);
     gap = null;
     if (chunk.isPresent()) {
       loadChunk(member, chunk.get());
@@ -206,6 +226,7 @@ final class DurableReader implements Subscription {
     }
     JournalPosition scanned = journal.readPosition(store.getScanIndex());
     if (scanned != null) {
+      lastPosition = Frontier.EMPTY;
       advanceCursor(scanned.delivered());
       journalReader = openJournalReader();
     }
@@ -229,52 +250,80 @@ final class DurableReader implements Subscription {
         || !store.isCompleteExceptGap(member, cursor)) {
       return false;
     }
-    Optional<SpillChunk> chunk = store.findNextChunk(member, minChunkId, cursor);
+    Optional<SpillChunk> chunk = findUnreadChunk(member);
     gap = member.stored.gap();
     chunk.ifPresent(next -> loadChunk(member, next));
     return chunk.isPresent();
   }
 
+  /** An extension or a rewrite replaces a chunk by another with the same id. */
+  private Optional<SpillChunk> findUnreadChunk(Member member) {
+    if (currentChunk == null) {
+      return store.findNextChunk(member, 0, cursor);
+    }
+    boolean finished = nextOffset == ChunkSlice.END_OFFSET && store.isCurrent(currentChunk);
+    return store.findNextChunk(member, currentChunk.id + (finished ? 1 : 0), cursor);
+  }
+
   private void loadChunk(Member member, SpillChunk chunk) {
-    SpillChunk.Selection selection = chunk.selectFilters(member.listFilters());
-    loading = true;
-    // The chunk may be extended meanwhile, so the next search includes it.
-    minChunkId = chunk.id;
-    files.submitTask(
-        () ->
-            selection
-                .readEntries(files)
-                .map(entries -> listCandidates(entries, selection.createTrie())),
-        loaded -> {
-          loading = false;
-          loaded.ifPresent(candidates::addAll);
-          unreadable = loaded.isEmpty() && store.isCurrent(chunk);
-          member.unreadableChunk = unreadable ? chunk : null;
-          pins.wakeReaders();
+    nextOffset = chunk.equals(currentChunk) ? nextOffset : 0;
+    currentChunk = chunk;
+    long minOffset = nextOffset;
+    List<String> filters = store.listFilters(chunk, member);
+    Frontier covered = streams.expandUpTo(cursor, chunk.lastSequences);
+    submitRead(
+        chunk,
+        () -> ChunkSlice.readSlice(chunk.file, filters, minOffset, covered),
+        slice -> {
+          candidates = slice.candidates();
+          nextOffset = slice.nextOffset();
+          return slice.byteCount();
         });
   }
 
-  private static List<Candidate> listCandidates(List<SpillEntry> entries, FilterTrie<String> trie) {
-    List<Candidate> listed = new ArrayList<>();
-    for (SpillEntry entry : entries) {
-      switch (entry) {
-        case SpillEntry.Loss loss -> listed.add(new LossCandidate(loss));
-        case SpillEntry.Excerpt excerpt -> {
-          SourceBatch source = SourceBatch.parseExcerpt(excerpt);
-          BatchHeader header = source.batch().header();
-          MessageIdResolver ids = new MessageIdResolver(header.runs());
-          source.forEachMatch(
-              trie,
-              (reader, _) ->
-                  listed.add(
-                      new MessageCandidate(
-                          source,
-                          header.firstSequence() + reader.getIndex(),
-                          ids.resolveId(reader.getIndex()))));
-        }
-      }
+  private void loadDuplicates(Frontier covered) {
+    SpillChunk chunk =
+        unreadable ? null : store.findChunkWithDuplicates(duplicatesChunkId, covered);
+    if (chunk == null) {
+      coveredDuplicates = null;
+      return;
     }
-    return listed;
+    submitRead(
+        chunk,
+        chunk.file::readDuplicates,
+        duplicates -> {
+          duplicatesChunkId = chunk.id + 1;
+          for (ChunkIndex.Duplicate duplicate : duplicates) {
+            if (covered.get(duplicate.stream()) >= duplicate.sequence()) {
+              coveredMarks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
+            }
+          }
+          return 0;
+        });
+  }
+
+  /** {@code resultHandler} returns the bytes that it has buffered. */
+  private <T> void submitRead(
+      SpillChunk chunk, Supplier<Optional<T>> read, ToLongFunction<T> resultHandler) {
+    loading = true;
+    Consumer<Optional<T>> callback =
+        result -> {
+          loading = false;
+          unreadable = result.isEmpty() && store.isCurrent(chunk);
+          Member member = closed ? null : pins.findFilteredCopy(name);
+          if (member != null) {
+            member.unreadableChunk = unreadable ? chunk : null;
+          }
+          buffers.completeRead(
+              this, closed || result.isEmpty() ? 0 : resultHandler.applyAsLong(result.get()));
+          pins.wakeReaders();
+        };
+    buffers.requestRead(this, () -> files.submitTask(read, callback));
+  }
+
+  private void releaseBuffer() {
+    candidates = new ArrayDeque<>(0);
+    buffers.releaseBuffer(this);
   }
 
   /**
@@ -288,25 +337,19 @@ final class DurableReader implements Subscription {
       return null;
     }
     return switch (candidates.remove()) {
-      case LossCandidate(SpillEntry.Loss loss) -> takeLoss(loss);
-      case MessageCandidate(SourceBatch source, long sequence, MessageId id) ->
+      case LossCandidate(_, SpillEntry.Loss loss) -> takeLoss(loss);
+      case MessageCandidate(_, SourceBatch source, long sequence, MessageId id) ->
           takeMessage(source, sequence, id);
     };
   }
 
-  private @Nullable Event takeLoss(SpillEntry.Loss loss) {
-    if (streams.implies(cursor, loss.position())) {
-      return null;
-    }
+  private Event takeLoss(SpillEntry.Loss loss) {
     advanceCursor(loss.cursorAfter());
     return new Lost(loss.range(), loss.position(), cursor);
   }
 
   private @Nullable Event takeMessage(SourceBatch source, long sequence, MessageId id) {
     long stream = source.batch().header().stream();
-    if (streams.implies(cursor, Frontier.of(stream, sequence))) {
-      return null;
-    }
     advanceCursor(source.cursorBefore().advance(stream, sequence - 1));
     int count = isCoveredDuplicate(id) ? 1 : 1 + takeSuccessors(source, sequence);
     Messages event =
@@ -326,14 +369,11 @@ final class DurableReader implements Subscription {
 
   /**
    * Removes the candidates that directly follow {@code sequence} in {@code source}, and returns
-   * their number. A subscriber without filters gets the whole excerpt with each event.
+   * their number. Each event costs a decompression of the whole excerpt.
    */
   private int takeSuccessors(SourceBatch source, long sequence) {
-    Member member = pins.findFilteredCopy(name);
     int count = 0;
-    while (member != null
-        && member.stored.spills()
-        && candidates.peek() instanceof MessageCandidate next
+    while (candidates.peek() instanceof MessageCandidate next
         && next.source().equals(source)
         && next.sequence() == sequence + count + 1
         && !isCoveredDuplicate(next.id())) {
@@ -347,9 +387,14 @@ final class DurableReader implements Subscription {
     return id.sequence() <= coveredMarks.getOrDefault(id.producer(), 0L);
   }
 
+  /** Compaction searches the streams, so it runs only when the cursor gains one. */
   private void advanceCursor(Frontier position) {
-    cursor =
-        streams.implies(position, cursor) ? position : streams.compactFully(cursor.join(position));
+    Frontier advanced = cursor.join(position.subtract(lastPosition));
+    if (advanced.size() > cursor.size() || lastPosition.isEmpty()) {
+      advanced = streams.implies(position, cursor) ? position : streams.compactFully(advanced);
+    }
+    cursor = advanced;
+    lastPosition = position;
   }
 
   /** A cursor from another server can cover a message by a copy that is a duplicate here. */
@@ -357,16 +402,13 @@ final class DurableReader implements Subscription {
     if (store.isEmpty()) {
       return;
     }
-    Map<Long, Long> lastSequences = new HashMap<>();
-    store.forEachDuplicate(
-        duplicate -> lastSequences.merge(duplicate.stream(), duplicate.sequence(), Math::max));
-    Frontier expanded = streams.expandUpTo(cursor, Frontier.copyOf(lastSequences));
-    store.forEachDuplicate(
-        duplicate -> {
-          if (expanded.get(duplicate.stream()) >= duplicate.sequence()) {
-            coveredMarks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
-          }
-        });
+    Member member = pins.findFilteredCopy(name);
+    // A duplicate follows its first copy, so those before the first unread match have no effect.
+    SpillChunk first = member == null ? null : store.findNextChunk(member, 0, cursor).orElse(null);
+    if (first != null) {
+      duplicatesChunkId = first.id;
+      coveredDuplicates = store.expandForDuplicates(cursor);
+    }
     long scanIndex = store.getScanIndex();
     Frontier covered = streams.expand(cursor, stream -> stream.getFirstJournalIndex() < scanIndex);
     unreadable |=

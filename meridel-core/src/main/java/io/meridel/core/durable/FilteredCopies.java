@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** This server's copies of the durable subscriptions that have filters, by name and by filter. */
 final class FilteredCopies {
   /**
-   * At {@code cursor}, the upper bound of a copy's spilled bytes exceeded their count by so much.
-   */
-  record Count(Frontier cursor, long excessBytes) {}
-
-  /**
    * Marks a filter of a session pin whose matches are needed only up to {@link
    * Member#removedFiltersEnd}. No filter contains it.
    */
@@ -45,7 +40,8 @@ final class FilteredCopies {
     /** The filters that a session pin keeps until the session's record has them, and since when. */
     final Map<String, Long> pendingMicrosByFilter = new HashMap<>(0);
 
-    Count lastCount = new Count(Frontier.EMPTY, 0);
+    /** The last count of its unacknowledged spilled bytes, plus the matches spilled since. */
+    long spilledBytesEstimate;
 
     Member(JournalRecord.DurableStored stored) {
       this.stored = stored;
@@ -57,12 +53,6 @@ final class FilteredCopies {
 
     boolean isSessionPin() {
       return SessionPins.isPinName(getCopy().name());
-    }
-
-    boolean mayExceedLimit(long upperBoundBytes) {
-      long excessBytes =
-          lastCount.cursor().equals(getCopy().cursor()) ? lastCount.excessBytes() : 0;
-      return upperBoundBytes - excessBytes > getCopy().limitBytes();
     }
 
     List<String> listFilters() {

@@ -10,6 +10,9 @@ public interface LogSpace {
    */
   long getBytesAfterPin();
 
+  /** Returns whether sends wait or are refused for lack of budget. */
+  boolean isFull();
+
   /** Returns whether sends still fit. */
   boolean hasFreeSpace();
 

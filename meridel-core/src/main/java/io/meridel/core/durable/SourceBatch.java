@@ -47,6 +47,10 @@ record SourceBatch(
         excerpt.parseBatch());
   }
 
+  static FilterTrie<String> createMatchTrie(List<ChunkIndex.Matches> matches) {
+    return createTrie(matches.stream().map(ChunkIndex.Matches::filter).toList());
+  }
+
   /** Returns a trie that maps each of {@code filters} to itself. */
   static FilterTrie<String> createTrie(Collection<String> filters) {
     FilterTrie<String> trie = new FilterTrie<>();

@@ -53,9 +53,9 @@ final class SpillCounter {
       callback.accept(sumUnacknowledgedBytes());
       return;
     }
-    SpillChunk.Selection selection = chunk.get().selectFilters(member.listFilters());
+    List<String> filters = store.listFilters(chunk.get(), member);
     files.submitTask(
-        () -> listRanges(selection, files),
+        () -> listRanges(chunk.get().file, filters),
         loaded -> {
           loaded.forEach(this::addRange);
           countFrom(chunk.get().id + 1);
@@ -84,10 +84,11 @@ final class SpillCounter {
     return byteCount;
   }
 
-  private static List<Range> listRanges(SpillChunk.Selection selection, SpillFiles files) {
-    FilterTrie<String> trie = selection.createTrie();
+  private static List<Range> listRanges(ChunkFile file, List<String> filters) {
+    FilterTrie<String> trie = SourceBatch.createTrie(filters);
     List<Range> listed = new ArrayList<>();
-    for (SpillEntry entry : selection.readEntries(files).orElse(List.of())) {
+    for (SpillEntry entry :
+        file.readMatches(filters).flatMap(file::readEntries).orElse(List.of())) {
       if (entry instanceof SpillEntry.Excerpt excerpt) {
         SourceBatch source = SourceBatch.parseExcerpt(excerpt);
         BatchHeader header = source.batch().header();

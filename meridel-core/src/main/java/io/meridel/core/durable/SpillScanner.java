@@ -5,6 +5,7 @@ import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
 import io.meridel.core.log.SpillFiles;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ final class SpillScanner {
 
   /** A round or a rewrite has a read or a task in progress. */
   private boolean busy;
+
+  /** The write that waits for the deletion of free segment files. */
+  private @Nullable Runnable deferredWrite;
 
   /** The scan waits for no subscriber before this journal index. */
   private long forcedIndex;
@@ -104,6 +109,11 @@ final class SpillScanner {
    * requestedIndex} or the forced index.
    */
   void startJob(long requestedIndex) {
+    Runnable write = deferredWrite;
+    if (write != null) {
+      deferredWrite = null;
+      write.run();
+    }
     if (busy) {
       return;
     }
@@ -148,8 +158,7 @@ final class SpillScanner {
    * the log behind a slow scan.
    */
   boolean hasSpace() {
-    return context.getLog().getAppendableBytes() > context.getLog().getNominalSegmentBytes()
-        && !store.isIndexFull();
+    return context.getLog().getAppendableBytes() > context.getLog().getNominalSegmentBytes();
   }
 
   private void updateTrie(Runnable callback) {
@@ -169,10 +178,10 @@ final class SpillScanner {
 
   private void rewriteChunk(SpillChunk chunk) {
     busy = true;
-    SpillChunk.Selection needed = chunk.selectFilters(chunk.getFilters());
+    List<String> filters = store.listFilters(chunk);
     ChunkBuilder builder = new ChunkBuilder();
     files.submitTask(
-        () -> builder.addChunk(needed, files),
+        () -> builder.addChunk(chunk.file, filters),
         readable -> {
           if (readable) {
             writeChunk(
@@ -180,33 +189,45 @@ final class SpillScanner {
                 chunk.id,
                 () -> store.isCurrent(chunk),
                 store::getScanIndex,
-                () -> busy = false);
+                _ -> busy = false);
           } else {
             busy = false;
           }
         });
   }
 
+  /** {@code callback} gets whether the chunk was added. */
   private void writeChunk(
       ChunkBuilder builder,
       long chunkId,
       BooleanSupplier isValid,
       LongSupplier scanIndex,
-      Runnable callback) {
+      Consumer<Boolean> callback) {
+    Log log = context.getLog();
+    long byteCount = builder.getEncodedBytes();
+    // The copyable bytes include one segment, which is left to compactions if possible.
+    long missingBytes = byteCount + log.getNominalSegmentBytes() - log.getCopyableBytes();
+    if (missingBytes > 0 && log.deleteFreeFiles(missingBytes)) {
+      deferredWrite = () -> writeChunk(builder, chunkId, isValid, scanIndex, callback);
+      return;
+    } else if (byteCount > log.getCopyableBytes()) {
+      callback.accept(false);
+      return;
+    }
     long fileId = context.generateId();
-    files.writeFile(
+    files.writeReservedFile(
         fileId,
-        writer -> builder.writeBlocks(chunkId, writer),
-        result -> {
-          if (isValid.getAsBoolean()) {
-            store.addChunk(
-                new SpillChunk(
-                    new JournalRecord.SpillFile(fileId, result.indexOffset()), result.index()),
-                scanIndex.getAsLong());
+        byteCount,
+        writer ->
+            ChunkFile.writeIndex(files, fileId, builder.writeEntries(chunkId, writer), writer),
+        written -> {
+          boolean valid = isValid.getAsBoolean();
+          if (valid) {
+            store.addChunk(written, builder.getReplacedMatches(), scanIndex.getAsLong());
           } else {
             files.deleteFile(fileId);
           }
-          callback.run();
+          callback.accept(valid);
         });
   }
 
@@ -336,10 +357,10 @@ final class SpillScanner {
      */
     private void spillStep(ScanStep step, List<ChunkIndex.Duplicate> duplicates) {
       SpillChunk last = builder.isEmpty() ? store.findExtensibleChunk(maxChunkBytes / 8) : null;
-      SpillChunk.Selection prefix = last == null ? null : last.selectFilters(last.getFilters());
+      List<String> filters = last == null ? List.of() : store.listFilters(last);
       files.submitTask(
           () -> {
-            boolean extended = prefix != null && builder.addChunk(prefix, files);
+            boolean extended = last != null && builder.addChunk(last.file, filters);
             step.copyMatches(trie, neededFilters, builder);
             builder.addDuplicates(duplicates);
             return extended;
@@ -352,9 +373,8 @@ final class SpillScanner {
     }
 
     private void commitRound(long index) {
-      Runnable startNext =
-          () -> {
-            boolean committed = isValid();
+      Consumer<Boolean> startNext =
+          committed -> {
             endRound();
             if (committed) {
               startJob(endIndex);
@@ -365,7 +385,7 @@ final class SpillScanner {
       } else if (builder.isEmpty()) {
         store.advanceScan(index);
         // The next round starts in another cycle, so that each cycle reads few journal records.
-        files.submitTask(() -> true, _ -> startNext.run());
+        files.submitTask(() -> true, _ -> startNext.accept(isValid()));
       } else {
         writeChunk(
             builder,

@@ -1,6 +1,7 @@
 package io.meridel.core.durable;
 
 import io.meridel.core.durable.FilteredCopies.Member;
+import io.meridel.core.durable.SpillIndex.Backlog;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
@@ -11,17 +12,13 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +33,7 @@ import org.jspecify.annotations.Nullable;
  * journal names it, and is deleted after the journal has durably dropped it.
  */
 final class SpillStore {
-  /** Bounds the heap at about 100 MB. Past it the scan stops, and the log is pinned from there. */
-  private static final int MAX_INDEX_ENTRIES = 500_000;
-
-  private static final int MAX_RELEASES_PER_TICK = 256;
-
-  /** An estimate of the batch header and the cursor of an excerpt. */
-  private static final int EXCERPT_OVERHEAD_BYTES = 256;
+  private static final int MAX_LISTED_COPIES = 64;
 
   private final Context context;
   private final Journal journal;
@@ -51,9 +42,8 @@ final class SpillStore {
   private final FilteredCopies copies;
   private final Consumer<Frontier> gapListener;
   private final Map<Long, JournalRecord.SpillFile> filesById = new LinkedHashMap<>();
-  private final TreeMap<Long, SpillChunk> chunksById = new TreeMap<>();
-  private final Map<String, NavigableMap<Long, SpillChunk>> chunksByFilter = new HashMap<>();
-  private final LinkedHashSet<String> changedFilters = new LinkedHashSet<>();
+  private final SpillIndex spillIndex;
+  private final SpillReleaser releaser;
   private final LinkedHashSet<SpillChunk> garbageChunks = new LinkedHashSet<>();
 
   /** The files whose indexes could not be read, each with a frontier that covers its messages. */
@@ -66,8 +56,7 @@ final class SpillStore {
   /** No copy ignores the chunks from this id on, so the last of them may be extended. */
   private long firstSharedChunkId;
 
-  private long indexEntryCount;
-  private boolean indexChanged;
+  private long quotaCheckedVersion;
 
   /** {@code gapListener} gets a frontier up to which the present copies may lack messages. */
   SpillStore(
@@ -82,6 +71,8 @@ final class SpillStore {
     this.streams = streams;
     this.files = context.getLog().getSpillFiles();
     this.copies = copies;
+    this.spillIndex = new SpillIndex(streams);
+    this.releaser = new SpillReleaser(files, spillIndex, copies, this::onMatchesReleased);
   }
 
   long getScanIndex() {
@@ -103,11 +94,19 @@ final class SpillStore {
   }
 
   boolean isEmpty() {
-    return chunksById.isEmpty();
+    return spillIndex.getChunks().isEmpty();
   }
 
-  boolean isIndexFull() {
-    return indexEntryCount >= MAX_INDEX_ENTRIES;
+  /** Returns the filters whose matches in {@code chunk} are not released. */
+  List<String> listFilters(SpillChunk chunk) {
+    return spillIndex.listFilters(chunk);
+  }
+
+  /** Returns those of them that {@code member} has. */
+  List<String> listFilters(SpillChunk chunk, Member member) {
+    return member.listFilters().stream()
+        .filter(filter -> spillIndex.hasMatches(chunk, filter))
+        .toList();
   }
 
   /** Restores the invariant for a copy that is about to be added. */
@@ -124,7 +123,7 @@ final class SpillStore {
 
   /** Notes that {@code member} has advanced or is removed. */
   void markChanged(Member member) {
-    member.listFilters().stream().filter(chunksByFilter::containsKey).forEach(changedFilters::add);
+    member.listFilters().forEach(releaser::markChanged);
   }
 
   /** Moves the scan index past deliveries that no copy needs. */
@@ -137,18 +136,28 @@ final class SpillStore {
     appendChange(floorIndex, floor, List.of(), List.of());
   }
 
-  /** Adds a chunk, which replaces any with its id, and moves the scan index to {@code index}. */
-  void addChunk(SpillChunk chunk, long index) {
-    SpillChunk replaced = chunksById.get(chunk.id);
+  /**
+   * Adds a chunk, and moves the scan index to {@code index}. If that replaces a chunk with the same
+   * id, {@code replacedMatches} includes all unreleased matches of the latter.
+   */
+  void addChunk(ChunkFile.Indexed added, List<ChunkIndex.Matches> replacedMatches, long index) {
+    SpillChunk replaced = spillIndex.getChunks().get(added.index().id());
     if (replaced != null) {
+      for (ChunkIndex.Matches matches : replacedMatches) {
+        Backlog backlog = spillIndex.findBacklog(matches.filter());
+        if (backlog != null && replaced.filterNumbers.get(backlog.number)) {
+          spillIndex.removeMatches(backlog, replaced, new SpillIndex.Summary(matches));
+          addSpilledBytes(matches.filter(), -matches.messageBytes());
+        }
+      }
       unregisterChunk(replaced);
     }
-    registerChunk(chunk);
+    registerChunk(added);
     appendChange(
         index,
         Frontier.EMPTY,
-        List.of(chunk.file),
-        replaced == null ? List.of() : List.of(replaced.file.id()));
+        List.of(added.file().location),
+        replaced == null ? List.of() : List.of(replaced.file.location.id()));
   }
 
   /**
@@ -156,8 +165,12 @@ final class SpillStore {
    * maxBytes}.
    */
   @Nullable SpillChunk findExtensibleChunk(long maxBytes) {
-    SpillChunk last = isEmpty() ? null : chunksById.lastEntry().getValue();
-    return last != null && last.id >= firstSharedChunkId && last.file.indexOffset() < maxBytes
+    SpillChunk last = isEmpty() ? null : spillIndex.getChunks().lastEntry().getValue();
+    return last != null
+            && last.id >= firstSharedChunkId
+            && last.file.location.indexOffset()
+                    + (long) ChunkIndex.DUPLICATE_BYTES * last.duplicateCount
+                < maxBytes
         ? last
         : null;
   }
@@ -168,7 +181,7 @@ final class SpillStore {
   }
 
   boolean isCurrent(SpillChunk chunk) {
-    return filesById.containsKey(chunk.file.id());
+    return filesById.containsKey(chunk.file.location.id());
   }
 
   /**
@@ -188,8 +201,8 @@ final class SpillStore {
   }
 
   /**
-   * Returns the first chunk from {@code minId} on with a match for {@code member} after {@code
-   * cursor}.
+   * Returns the first chunk from {@code minId} on that may have a match for {@code member} after
+   * {@code cursor}. That chunk or a later one has such a match.
    */
   Optional<SpillChunk> findNextChunk(Member member, long minId, Frontier cursor) {
     return member.listFilters().stream()
@@ -204,85 +217,81 @@ final class SpillStore {
   }
 
   /**
-   * Returns an upper bound. A message counts for each filter that it matches and each chunk that
-   * has it, and so do the acknowledged messages of those chunks.
-   */
-  long sumUnacknowledgedBytes(Member member) {
-    return member.listFilters().stream()
-        .flatMap(
-            filter ->
-                streamUnread(member, filter, 0, member.getCopy().cursor())
-                    .map(chunk -> chunk.getMatches(filter)))
-        .mapToLong(ChunkIndex.Matches::messageBytes)
-        .sum();
-  }
-
-  /**
    * Returns the session pins that need the oldest match of the largest filter, if the filters that
-   * sessions keep exceed {@code quotaBytes} or half of the index. Unless {@code forced}, that is
-   * checked only after a change of the index.
+   * sessions keep exceed {@code quotaBytes}. Unless {@code forced}, that is checked only after a
+   * change of the index.
    */
   List<Member> listSessionPinsOverQuota(long quotaBytes, boolean forced) {
-    boolean indexOverQuota = indexEntryCount > MAX_INDEX_ENTRIES / 2;
-    if (!(indexChanged || forced) || (files.getTotalBytes() <= quotaBytes && !indexOverQuota)) {
+    if ((quotaCheckedVersion == spillIndex.getVersion() && !forced)
+        || files.getTotalBytes() <= quotaBytes) {
       return List.of();
     }
-    indexChanged = false;
+    quotaCheckedVersion = spillIndex.getVersion();
     List<Member> largest = List.of();
     long largestBytes = -1;
     long totalBytes = 0;
-    long entryCount = 0;
-    for (String filter : copies.listFilters()) {
-      Map.Entry<Long, SpillChunk> oldest = getChunks(filter).firstEntry();
+    for (Backlog backlog : spillIndex.getBacklogs()) {
+      // A backlog that is being released counts again when its oldest summary has been read.
       List<Member> members =
-          oldest == null ? List.of() : streamNeedingMembers(oldest.getValue(), filter).toList();
+          backlog.oldestSummary == null
+              ? List.of()
+              : releaser.streamNeedingMembers(backlog, backlog.oldestChunk).toList();
       if (members.isEmpty() || !members.stream().allMatch(Member::isSessionPin)) {
         continue;
       }
-      long byteCount = 0;
-      for (SpillChunk chunk : getChunks(filter).values()) {
-        byteCount +=
-            chunk.getMatches(filter).messageBytes()
-                + (long) EXCERPT_OVERHEAD_BYTES * chunk.getMatches(filter).offsets().size();
-        entryCount += chunk.getMatches(filter).offsets().size();
-      }
-      totalBytes += byteCount;
-      if (byteCount > largestBytes) {
-        largestBytes = byteCount;
+      totalBytes += backlog.estimatedBytes;
+      if (backlog.estimatedBytes > largestBytes) {
+        largestBytes = backlog.estimatedBytes;
         largest = members;
       }
     }
-    return totalBytes > quotaBytes
-            || entryCount > MAX_INDEX_ENTRIES / 2
-            || (isIndexFull() && copies.hasOnlySessionPins())
-        ? largest
-        : List.of();
+    return totalBytes > quotaBytes ? largest : List.of();
   }
 
-  void forEachDuplicate(Consumer<ChunkIndex.Duplicate> consumer) {
-    chunksById.values().forEach(chunk -> chunk.duplicates.forEach(consumer));
+  /**
+   * Returns some durable copies that need the oldest match of the largest filter that has one, if
+   * the files exceed a segment.
+   */
+  Stream<Member> streamLargestDurables() {
+    if (files.getTotalBytes() <= context.getLog().getNominalSegmentBytes()) {
+      return Stream.empty();
+    }
+    return spillIndex.getBacklogs().stream()
+        .filter(
+            backlog -> !copies.getMembers(backlog.filter).stream().allMatch(Member::isSessionPin))
+        .max(Comparator.comparingLong(backlog -> backlog.estimatedBytes))
+        .stream()
+        .flatMap(backlog -> releaser.streamNeedingMembers(backlog, backlog.oldestChunk))
+        .filter(member -> !member.isSessionPin())
+        .limit(MAX_LISTED_COPIES);
+  }
+
+  /** Expands {@code cursor} so that it can be compared literally with every spilled duplicate. */
+  Frontier expandForDuplicates(Frontier cursor) {
+    return streams.expandUpTo(
+        cursor,
+        spillIndex.getChunks().values().stream()
+            .filter(chunk -> chunk.duplicateCount > 0)
+            .map(chunk -> chunk.lastDuplicates)
+            .reduce(Frontier.EMPTY, Frontier::join));
+  }
+
+  /** Returns the first chunk from {@code minId} on with a duplicate that is in {@code covered}. */
+  @Nullable SpillChunk findChunkWithDuplicates(long minId, Frontier covered) {
+    for (SpillChunk chunk : spillIndex.getChunks().tailMap(minId, true).values()) {
+      if (!chunk.firstDuplicates.allMatch((stream, sequence) -> covered.get(stream) < sequence)) {
+        return chunk;
+      }
+    }
+    return null;
   }
 
   /** Drops the oldest matches that every copy with their filter has acknowledged. */
   void releaseAcknowledged() {
-    for (int count = 0; count < MAX_RELEASES_PER_TICK && !changedFilters.isEmpty(); count++) {
-      String filter = changedFilters.getFirst();
-      Map.Entry<Long, SpillChunk> oldest = getChunks(filter).firstEntry();
-      if (oldest == null || isNeeded(oldest.getValue(), filter)) {
-        changedFilters.removeFirst();
-        continue;
-      }
-      SpillChunk chunk = oldest.getValue();
-      unregisterFilter(chunk, filter);
-      if (chunk.getFilters().isEmpty() && chunk.duplicates.isEmpty()) {
-        removeChunk(chunk);
-      } else if (chunk.isMostlyGarbage()) {
-        garbageChunks.add(chunk);
-      }
-    }
+    releaser.releaseAcknowledged();
     // The duplicates in a chunk refer to it and to earlier ones.
-    while (!isEmpty() && chunksById.firstEntry().getValue().getFilters().isEmpty()) {
-      removeChunk(chunksById.firstEntry().getValue());
+    while (!isEmpty() && spillIndex.getChunks().firstEntry().getValue().filterNumbers.isEmpty()) {
+      removeChunk(spillIndex.getChunks().firstEntry().getValue());
     }
   }
 
@@ -314,9 +323,9 @@ final class SpillStore {
   void completeRecovery() {
     files.listIds().stream().filter(id -> !filesById.containsKey(id)).forEach(files::deleteFile);
     for (JournalRecord.SpillFile file : filesById.values()) {
-      byte[] block = files.readBlock(file.id(), file.indexOffset());
-      if (block != null) {
-        registerIndex(file, block);
+      Optional<ChunkFile.Indexed> indexed = ChunkFile.readIndex(files, file);
+      if (indexed.isPresent()) {
+        registerChunk(indexed.get());
       } else if (!unreadBoundsByFileId.containsKey(file.id())) {
         JournalPosition scanned =
             journal.readPosition(
@@ -355,83 +364,56 @@ final class SpillStore {
         continue;
       }
       files.submitTask(
-          () -> Optional.ofNullable(files.readBlock(id, file.indexOffset())),
-          block ->
-              block
+          () -> ChunkFile.readIndex(files, file),
+          indexed ->
+              indexed
                   .filter(_ -> unreadBoundsByFileId.containsKey(id))
-                  .ifPresent(bytes -> registerIndex(file, bytes)));
+                  .ifPresent(this::registerChunk));
     }
-  }
-
-  private void registerIndex(JournalRecord.SpillFile file, byte[] block) {
-    unreadBoundsByFileId.remove(file.id());
-    registerChunk(new SpillChunk(file, ChunkIndex.CODEC.decode(block)));
   }
 
   private Stream<SpillChunk> streamUnread(
       Member member, String filter, long minId, Frontier cursor) {
-    NavigableMap<Long, SpillChunk> chunks = getChunks(filter);
-    // A stream over a sub-map would count all of its entries first.
-    return Stream.iterate(
-            chunks.ceilingEntry(Math.max(minId, member.stored.firstChunkId())),
-            Objects::nonNull,
-            entry -> chunks.higherEntry(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .filter(chunk -> !streams.implies(cursor, chunk.getMatches(filter).lastSequences()));
+    Backlog backlog = spillIndex.findBacklog(filter);
+    return backlog == null || streams.implies(cursor, backlog.lastSequences)
+        ? Stream.empty()
+        : spillIndex
+            .streamChunks(backlog, Math.max(minId, member.stored.firstChunkId()))
+            .filter(chunk -> !spillIndex.isCovered(backlog, chunk, cursor));
   }
 
-  private NavigableMap<Long, SpillChunk> getChunks(String filter) {
-    return chunksByFilter.getOrDefault(filter, Collections.emptyNavigableMap());
-  }
-
-  private boolean isNeeded(SpillChunk chunk, String filter) {
-    return streamNeedingMembers(chunk, filter).findAny().isPresent();
-  }
-
-  private Stream<Member> streamNeedingMembers(SpillChunk chunk, String filter) {
-    Frontier messages = chunk.getMatches(filter).lastSequences();
-    return copies.getMembers(filter).stream()
-        .filter(
-            member ->
-                chunk.id >= member.stored.firstChunkId()
-                    && !copies.hasAcknowledged(member, messages));
-  }
-
-  private void registerChunk(SpillChunk chunk) {
-    chunksById.put(chunk.id, chunk);
-    indexChanged = true;
+  private void registerChunk(ChunkFile.Indexed indexed) {
+    SpillChunk chunk = new SpillChunk(indexed);
+    unreadBoundsByFileId.remove(chunk.file.location.id());
     nextChunkId = Math.max(nextChunkId, chunk.id + 1);
-    indexEntryCount += chunk.duplicates.size();
-    for (String filter : chunk.getFilters()) {
-      NavigableMap<Long, SpillChunk> chunks =
-          chunksByFilter.computeIfAbsent(filter, _ -> new TreeMap<>());
-      chunks.put(chunk.id, chunk);
-      indexEntryCount += chunk.getMatches(filter).offsets().size();
-      if (chunks.firstKey() == chunk.id) {
-        // Its copies may have advanced while the file was written.
-        changedFilters.add(filter);
-      }
+    spillIndex.addChunk(chunk, indexed.index().matches());
+    for (ChunkIndex.Matches matches : indexed.index().matches()) {
+      addSpilledBytes(matches.filter(), matches.messageBytes());
+      // Its copies may have advanced while the file was written.
+      releaser.markChanged(matches.filter());
     }
   }
 
-  private void unregisterFilter(SpillChunk chunk, String filter) {
-    indexEntryCount -= chunk.getMatches(filter).offsets().size();
-    chunk.removeFilter(filter);
-    indexChanged = true;
-    getChunks(filter).remove(chunk.id);
-    chunksByFilter.remove(filter, Map.of());
+  private void addSpilledBytes(String filter, long byteCount) {
+    copies.getMembers(filter).forEach(member -> member.spilledBytesEstimate += byteCount);
+  }
+
+  private void onMatchesReleased(SpillChunk chunk) {
+    if (chunk.filterNumbers.isEmpty() && chunk.duplicateCount == 0) {
+      removeChunk(chunk);
+    } else if (chunk.isMostlyGarbage()) {
+      garbageChunks.add(chunk);
+    }
   }
 
   private void unregisterChunk(SpillChunk chunk) {
-    List.copyOf(chunk.getFilters()).forEach(filter -> unregisterFilter(chunk, filter));
-    indexEntryCount -= chunk.duplicates.size();
-    chunksById.remove(chunk.id);
+    spillIndex.removeChunk(chunk);
     garbageChunks.remove(chunk);
   }
 
   private void removeChunk(SpillChunk chunk) {
     unregisterChunk(chunk);
-    appendChange(scanIndex, Frontier.EMPTY, List.of(), List.of(chunk.file.id()));
+    appendChange(scanIndex, Frontier.EMPTY, List.of(), List.of(chunk.file.location.id()));
   }
 
   private void appendChange(

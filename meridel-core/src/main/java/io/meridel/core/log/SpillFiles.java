@@ -89,14 +89,25 @@ public final class SpillFiles {
 
   /** Creates a durable file of one block, which counts against the budget from now on. */
   public void writeBlockFile(long id, byte[] payload, Runnable callback) {
-    long reservedBytes = payload.length + 2L * Integer.BYTES;
+    writeReservedFile(
+        id,
+        payload.length + 2L * Integer.BYTES,
+        writer -> writer.appendBlock(payload),
+        _ -> callback.run());
+  }
+
+  /**
+   * Like {@link #writeFile}. Until it completes, {@code reservedBytes} count against the budget.
+   */
+  public <T> void writeReservedFile(
+      long id, long reservedBytes, Function<BlockWriter, T> content, Consumer<T> callback) {
     totalBytes += reservedBytes;
     writeFile(
         id,
-        writer -> writer.appendBlock(payload),
-        _ -> {
+        content,
+        result -> {
           totalBytes -= reservedBytes;
-          callback.run();
+          callback.accept(result);
         });
   }
 

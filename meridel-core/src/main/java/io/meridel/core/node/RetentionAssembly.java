@@ -133,6 +133,11 @@ public final class RetentionAssembly {
           }
 
           @Override
+          public boolean isFull() {
+            return parts.budget.isFull() || !parts.budget.hasFreeSpace();
+          }
+
+          @Override
           public boolean hasFreeSpace() {
             return parts.budget.hasFreeSpace();
           }

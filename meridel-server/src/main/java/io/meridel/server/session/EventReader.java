@@ -252,6 +252,7 @@ final class EventReader {
     Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, limits.maxReadBytes()));
     slot.range = range;
     limits.readBytes().charge(slot.byteCount);
+    slot.fromDisk = subscription.isReadingSpillFiles();
     subscription.readBatch(
         range,
         batch -> {
@@ -260,7 +261,7 @@ final class EventReader {
             complete(slot, retainBatch(range, batch));
           }
         });
-    readFromCache = slot.delivery != null;
+    readFromCache = slot.delivery != null && !slot.fromDisk;
     slot.fromDisk = !readFromCache;
   }
 

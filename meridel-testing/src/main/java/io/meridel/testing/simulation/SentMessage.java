@@ -11,10 +11,14 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** What the harness knows about one message. */
 public final class SentMessage {
+  /** The stamp of a message with few observations. */
+  private static final int MAX_STAMP_BYTES = 100;
+
   final int client;
   final long counter;
   final long sendMicros;
@@ -63,6 +67,9 @@ public final class SentMessage {
   boolean held;
   boolean refused;
 
+  /** If set, it replaces the default subject of a message that is not retained. */
+  @Nullable String subject;
+
   /** Null unless the message is retained. */
   @Nullable String retainedSubject;
 
@@ -93,9 +100,17 @@ public final class SentMessage {
         : ByteBuffer.wrap(Base64.getDecoder().decode(reader.getHeaders().getLast().value()));
   }
 
+  /** Makes the payload incompressible. It must not have been transmitted. */
+  void randomizePadding(RandomGenerator random) {
+    for (int index = payload.length - 1; index >= MAX_STAMP_BYTES; index--) {
+      payload[index] = (byte) random.nextInt();
+    }
+  }
+
   void appendTo(MessageBlockBuilder block) {
     if (retainedSubject == null) {
-      block.add(causeTokens.isEmpty() ? "track/hold" : "track/release", List.of(), payload);
+      String defaultSubject = causeTokens.isEmpty() ? "track/hold" : "track/release";
+      block.add(subject == null ? defaultSubject : subject, List.of(), payload);
     } else if (deletion) {
       Header stamp = new Header("stamp", Base64.getEncoder().encodeToString(payload));
       block.add(retainedSubject, List.of(RetainedBlocks.MARKER, stamp), new byte[0]);

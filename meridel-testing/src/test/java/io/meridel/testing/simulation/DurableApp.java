@@ -138,15 +138,18 @@ final class DurableApp {
     }
   }
 
+  Subscription openReader(Frontier start) {
+    return getSubscriptions(server)
+        .openReader(
+            name,
+            start,
+            cursor ->
+                server.getNode().openSubscription(new Subscription.Start.After(cursor), false));
+  }
+
   /** Returns the cursor after what was read. */
   Frontier read(Frontier start, int maxCount) {
-    Subscription subscription =
-        getSubscriptions(server)
-            .openReader(
-                name,
-                start,
-                cursor ->
-                    server.getNode().openSubscription(new Subscription.Start.After(cursor), false));
+    Subscription subscription = openReader(start);
     long endCount = (long) received.size() + maxCount;
     long deadlineMicros = simulation.getEnvironment().getNowMicros() + 10 * SECOND;
     trimmed = false;

@@ -4,6 +4,7 @@ import io.meridel.core.node.Node;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,17 +27,30 @@ final class HeapEstimator {
 
   private record Reference(Object object, String owner) {}
 
-  private HeapEstimator() {}
+  private final boolean countsBuffers;
+
+  private HeapEstimator(boolean countsBuffers) {
+    this.countsBuffers = countsBuffers;
+  }
+
+  /** Returns the bytes that are reachable from {@code root}, with the content of byte buffers. */
+  static long estimateTotalBytes(Object root) {
+    return new HeapEstimator(true)
+        .visitAll(root).values().stream().mapToLong(Long::longValue).sum();
+  }
 
   /** Returns the bytes that are reachable from {@code node}, by the last field on their path. */
   static Map<String, Long> estimateBytes(Node node) {
-    HeapEstimator estimator = new HeapEstimator();
+    return new HeapEstimator(false).visitAll(node);
+  }
+
+  private Map<String, Long> visitAll(Object root) {
     Map<String, Long> bytesByField = new TreeMap<>();
-    estimator.add(node);
-    while (!estimator.unvisited.isEmpty()) {
-      Reference next = estimator.unvisited.remove();
-      estimator.owner = next.owner();
-      bytesByField.merge(next.owner(), HEADER_BYTES + estimator.visit(next.object()), Long::sum);
+    add(root);
+    while (!unvisited.isEmpty()) {
+      Reference next = unvisited.remove();
+      owner = next.owner();
+      bytesByField.merge(next.owner(), HEADER_BYTES + visit(next.object()), Long::sum);
     }
     return bytesByField;
   }
@@ -54,6 +68,7 @@ final class HeapEstimator {
       }
       case Object[] array -> visit(Arrays.asList(array));
       case byte[] bytes -> bytes.length;
+      case ByteBuffer buffer when countsBuffers -> buffer.capacity();
       default ->
           (long) Long.BYTES
               * (object.getClass().isArray() ? Array.getLength(object) : visitFields(object));

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.Subscription;
 import io.meridel.core.admin.DurableSubscriptions;
 import io.meridel.core.log.simulated.SimulatedDisk;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.client.ErrorCode;
@@ -228,7 +227,6 @@ class SpillScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "time-8", message = "visits of streams")
   void readOfSpillFilesSearchesNoStreamsForEachMessage() {
     SpilledDuplicates spilled = spillDuplicatesBeforeManyStreams();
 

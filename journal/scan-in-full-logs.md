@@ -1,0 +1,23 @@
+# The scan of filtered durable subscriptions in a full log
+
+**Problem.** Three sides of a split had filled logs of 64 MiB, and each had three filtered durable subscriptions whose apps kept reading. 45 s after the heal the servers had delivered 14,000 of 36,902 messages, and all
+refused sends. `pinnedBy` named only the other sites' servers.
+
+**Cause.** The scan trailed the head by an eighth of the budget, and moved only when the log grew. That trailing part is pinned, and is as large as the reserve. So the backlog filled the reserve, the log stopped growing, and the scan
+stopped with it. No subscription was named, since the scan had reached its due index.
+
+| Option | Verdict |
+|---|---|
+| A shorter distance | It must stay below whatever is left of the reserve, which custody and held backlog also take. |
+| A timer that moves the scan to the head | Every idle period would spill what subscribers are about to acknowledge. |
+| **A full log has no trailing distance** | Chosen. The distance is only an optimization, so it yields when its space is needed. |
+
+While MQTT sessions have pins, the scan still stays 1 s behind, for the records of added filters. A merge through a full log then passes at most the reserve each second.
+
+A log that spill files fill has its scan at the head too, and named nobody. A full log now names the copies with the largest spilled backlog, and asks the other servers for their cursors.
+
+The test of that found a log 25 KB above its budget of 2 MiB. A spill file was counted only after its write, and took space that free segment files still had. It now reserves its size, and deletes those files first, as a compaction does.
+
+**Result.** The same run delivered all 40,458 messages 17 s after the heal, with six servers and their load on 2 cores.
+
+**Tests.** `DurableFullMergeScenarioTest`.
