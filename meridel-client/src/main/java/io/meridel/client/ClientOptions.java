@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a client. {@link MeridelClient#connect(ClientOptions)} takes a copy. */
 public final class ClientOptions {
+  static final OutboxListener DEFAULT_OUTBOX_LISTENER = new OutboxListener() {};
+
   final List<InetSocketAddress> servers;
   @Nullable SslEngineFactory sslEngineFactory;
   String user = "";
   String password = "";
+  @Nullable Outbox outbox;
+  OutboxListener outboxListener = DEFAULT_OUTBOX_LISTENER;
   Duration connectTimeout = Duration.ofSeconds(10);
   Duration publishTimeout = Duration.ofSeconds(30);
   Duration failoverTimeout = Duration.ofMillis(400);
@@ -42,6 +46,8 @@ public final class ClientOptions {
     sslEngineFactory = source.sslEngineFactory;
     user = source.user;
     password = source.password;
+    outbox = source.outbox;
+    outboxListener = source.outboxListener;
     connectTimeout = source.connectTimeout;
     publishTimeout = source.publishTimeout;
     failoverTimeout = source.failoverTimeout;
@@ -80,6 +86,23 @@ public final class ClientOptions {
   public ClientOptions setCredentials(String user, String password) {
     this.user = user;
     this.password = password;
+    return this;
+  }
+
+  /**
+   * Makes the client send the messages of {@code outbox}, and put each published one there before
+   * its first transmission. {@code connect} then also returns if no server is reachable.
+   */
+  public ClientOptions setOutbox(Outbox outbox) {
+    this.outbox = outbox;
+    return this;
+  }
+
+  /**
+   * Receives the outcomes of enqueued and resent messages, and the outbox's refusals and errors.
+   */
+  public ClientOptions setOutboxListener(OutboxListener listener) {
+    outboxListener = listener;
     return this;
   }
 

@@ -49,6 +49,7 @@ final class ConnectionManager {
           ErrorCode.AUTHENTICATION_FAILED,
           ErrorCode.NOT_AUTHORIZED,
           ErrorCode.UNSUPPORTED_VERSION,
+          ErrorCode.WRONG_CLUSTER,
           ErrorCode.MALFORMED_FRAME);
 
   private final ClientOptions options;
@@ -92,7 +93,11 @@ final class ConnectionManager {
   void start() {
     addresses.stream().skip(1).forEach(ServerAddress::startRenewal);
     options.threadFactory.newThread(this::runConnections).start();
-    MeridelException.awaitResult(
+    awaitFirstWelcome();
+  }
+
+  private ServerFrame.Welcome awaitFirstWelcome() {
+    return MeridelException.awaitResult(
         firstWelcome,
         options.connectTimeout,
         () ->
@@ -102,9 +107,10 @@ final class ConnectionManager {
                 + (lastErrors.isEmpty() ? "" : ": " + new TreeMap<>(lastErrors)));
   }
 
-  /** Returns the handshake reply of the present or last server. */
+  /** Returns the handshake reply of the present or last server, and waits for the first. */
   ServerFrame.Welcome getWelcome() {
-    return Objects.requireNonNull(welcome);
+    ServerFrame.Welcome last = welcome;
+    return last != null ? last : awaitFirstWelcome();
   }
 
   synchronized boolean isConnected() {

@@ -4,8 +4,10 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
@@ -54,9 +56,17 @@ public final class MeridelClient implements AutoCloseable {
     exchanges = new ExchangeTable(options.servers.size());
     checkIntervalMillis =
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
-    ProducerId producer = ProducerId.generate(new SecureRandom(), options.user);
     threads = CallbackExecutors.createExecutor(options.threadFactory);
-    pipeline = new PublishPipeline(options, producer, context, new SerialExecutor(threads));
+    SerialExecutor callbacks = new SerialExecutor(threads);
+    if (options.outbox == null) {
+      ProducerId producer = ProducerId.generate(new SecureRandom(), options.user);
+      pipeline = new PublishPipeline(options, producer, context, callbacks);
+    } else {
+      OutboxPipeline outboxPipeline =
+          new OutboxPipeline(options, options.outbox, context, exchanges, callbacks);
+      outboxPipeline.start();
+      pipeline = outboxPipeline;
+    }
     connections = new ConnectionManager(options, pipeline, exchanges);
   }
 
@@ -66,7 +76,8 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   /**
-   * Returns a client once some server has accepted it.
+   * Returns a client once some server has accepted it. With an outbox it also returns after the
+   * connect timeout, and keeps trying.
    *
    * @throws MeridelException after the connect timeout, or at once for rejected credentials
    */
@@ -76,8 +87,10 @@ public final class MeridelClient implements AutoCloseable {
     try {
       client.connections.start();
     } catch (MeridelException e) {
-      client.close();
-      throw e;
+      if (options.outbox == null || e.getCode() != ErrorCode.UNAVAILABLE) {
+        client.close(Duration.ZERO);
+        throw e;
+      }
     }
     return client;
   }
@@ -109,6 +122,18 @@ public final class MeridelClient implements AutoCloseable {
     pipeline.resume();
   }
 
+  /**
+   * Drops the outbox's message with this {@link Outbox#ENTRY_ID_HEADER} the next time that a server
+   * refuses it, so that the later ones can pass. If a server had stored it without an answer, it is
+   * still delivered, and the later ones may then be delivered twice.
+   */
+  public void discardEntry(String entryId) {
+    if (!(pipeline instanceof OutboxPipeline outboxPipeline)) {
+      throw new IllegalStateException("the client has no outbox");
+    }
+    outboxPipeline.discardEntry(entryId);
+  }
+
   /** Waits until no message lacks a final outcome. Returns false after {@code timeout}. */
   public boolean awaitOutcomes(Duration timeout) throws InterruptedException {
     return pipeline.awaitOutcomes(timeout);
@@ -124,6 +149,10 @@ public final class MeridelClient implements AutoCloseable {
     ClientSubscription subscription =
         new ClientSubscription(
             exchanges, threads, context, getClusterId(), subscriptionOptions, listener);
+    if (options.outbox != null && subscriptionOptions.cursor != null) {
+      // The app may have committed this cursor after the outbox last saved the context.
+      includeToken(subscriptionOptions.cursor);
+    }
     if (!subscriptionOptions.fromState) {
       subscription.start(options.connectTimeout);
     } else if (subscriptionOptions.durableName.isEmpty()) {
@@ -195,7 +224,7 @@ public final class MeridelClient implements AutoCloseable {
 
   /** Makes every later message depend on {@code token}. */
   public void includeToken(Token token) {
-    pipeline.includeToken(token.requireCluster(getClusterId()));
+    pipeline.includeToken(token);
   }
 
   /** Compares two tokens. It may wait until the server has received the streams that they name. */
@@ -255,11 +284,14 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   public long getClusterId() {
-    return connections.getWelcome().clusterId();
+    long knownId = pipeline.getClusterId();
+    return knownId != Ids.NONE ? knownId : connections.getWelcome().clusterId();
   }
 
   public MessageLimits getLimits() {
-    return connections.getWelcome().limits();
+    return pipeline instanceof OutboxPipeline outboxPipeline
+        ? outboxPipeline.getLimits()
+        : connections.getWelcome().limits();
   }
 
   public ProducerId getProducerId() {

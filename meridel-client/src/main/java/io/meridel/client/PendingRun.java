@@ -1,6 +1,7 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.RunBlock;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
@@ -23,12 +24,13 @@ final class PendingRun implements RunBlock {
   /** An estimate of one message's callback and index entry, for the buffer bound. */
   static final int MESSAGE_OVERHEAD_BYTES = 96;
 
-  private final ByteBuffer payloads;
-  private final MessageBlockBuilder block;
+  private ByteBuffer payloads;
+  private MessageBlockBuilder block;
   private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
   private final long startNanos;
   private final List<Long> retainedSubjectHashes = new ArrayList<>();
   private long chargedBytes;
+  private int completedCount;
   private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
 
   PendingRun(int capacity) {
@@ -90,7 +92,7 @@ final class PendingRun implements RunBlock {
   }
 
   int getCount() {
-    return block.getCount();
+    return callbacks.size();
   }
 
   int getBlockBytes() {
@@ -121,13 +123,27 @@ final class PendingRun implements RunBlock {
     BufferPool.recycle(payloads);
   }
 
+  /** Returns a copy of the block, and keeps only the callbacks. */
+  SharedBuffer takeBlock() {
+    SharedBuffer copy = block.build();
+    recycleBuffer();
+    payloads = ByteBuffer.allocate(0);
+    block = new MessageBlockBuilder();
+    return copy;
+  }
+
   /** Reports the final outcome of the message at each index. */
   void complete(IntFunction<PublishOutcome> outcomes) {
-    for (int index = 0; index < callbacks.size(); index++) {
+    completeNext(callbacks.size(), outcomes);
+  }
+
+  /** Reports the final outcomes of the next {@code count} messages, which it indexes from 0. */
+  void completeNext(int count, IntFunction<PublishOutcome> outcomes) {
+    for (int index = 0; index < count; index++, completedCount++) {
       if (finalOutcomes != null) {
-        finalOutcomes.get(index).complete(outcomes.apply(index));
+        finalOutcomes.get(completedCount).complete(outcomes.apply(index));
       } else {
-        invokeCallback(callbacks.get(index), outcomes.apply(index));
+        invokeCallback(callbacks.get(completedCount), outcomes.apply(index));
       }
     }
   }
@@ -148,7 +164,9 @@ final class PendingRun implements RunBlock {
       for (Consumer<PublishOutcome> callback : callbacks) {
         CompletableFuture<PublishOutcome> finalOutcome = new CompletableFuture<>();
         finalOutcomes.add(finalOutcome);
-        invokeCallback(callback, new PublishOutcome.Unknown(reason, finalOutcome));
+        if (finalOutcomes.size() > completedCount) {
+          invokeCallback(callback, new PublishOutcome.Unknown(reason, finalOutcome));
+        }
       }
     }
     return finalOutcomes;

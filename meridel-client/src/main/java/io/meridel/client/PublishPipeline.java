@@ -11,10 +11,9 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
-import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
-import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
@@ -42,11 +41,6 @@ final class PublishPipeline extends RunSender<PendingRun> {
   private static final int MAX_EAGER_RUNS = 2;
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MAX_LINGERING_BYTES = MessageLimits.MAX_RUN_BYTES * 3 / 4;
-
-  private static final String TOKEN_LIMIT_DETAIL =
-      "the token would enlarge the context beyond the limit of "
-          + ClientProtocol.MAX_TOKEN_ENTRIES
-          + " entries";
 
   private final ProducerId producer;
   private final ProducerId boundProducer;
@@ -123,12 +117,7 @@ final class PublishPipeline extends RunSender<PendingRun> {
           message.after() == null ? Frontier.EMPTY : message.after().requireCluster(getClusterId());
       refusal = enqueue(message, subject, headers, after, callback);
     } catch (IllegalArgumentException e) {
-      String reason =
-          e instanceof InvalidMessageException error
-              ? error.getReason().getCode()
-              : ErrorCode.WRONG_CLUSTER.getCode();
-
-      refusal = callLocked(() -> refuseNext(new Refusal(reason, String.valueOf(e.getMessage()))));
+      refusal = callLocked(() -> refuseNext(describeInvalidMessage(e)));
     }
     if (refusal != null) {
       PendingRun.invokeCallback(
@@ -137,11 +126,10 @@ final class PublishPipeline extends RunSender<PendingRun> {
   }
 
   @Override
-  void includeToken(Frontier token) {
-    if (context.getFrontier().join(token).size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
-      throw new IllegalArgumentException(TOKEN_LIMIT_DETAIL);
-    }
-    runLocked(() -> includeTokenLocked(token));
+  void includeToken(Token token) {
+    Frontier added = token.requireCluster(getClusterId());
+    checkTokenSize(context.getFrontier().join(added));
+    runLocked(() -> includeTokenLocked(added));
   }
 
   @Override
@@ -276,9 +264,8 @@ final class PublishPipeline extends RunSender<PendingRun> {
       if (refusal != null) {
         return refusal;
       }
-      if (!after.isEmpty()
-          && context.getFrontier().join(after).size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
-        return refuseNext(new Refusal(RefusalReason.TOO_LARGE.getCode(), TOKEN_LIMIT_DETAIL));
+      if (!after.isEmpty()) {
+        checkTokenSize(context.getFrontier().join(after));
       }
       includeTokenLocked(after);
       int contentBytes = headers.length + payload.remaining();

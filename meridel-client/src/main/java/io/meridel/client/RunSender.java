@@ -5,8 +5,13 @@ import io.meridel.client.protocol.RunBlock;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.InvalidMessageException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +72,7 @@ abstract class RunSender<T extends RunBlock> {
   abstract void publish(OutgoingMessage message, Consumer<PublishOutcome> callback);
 
   /** Adds a token to the context, without making earlier messages wait for it. */
-  abstract void includeToken(Frontier token);
+  abstract void includeToken(Token token);
 
   /** Accepts messages again after a refusal. */
   abstract void resume();
@@ -209,6 +214,25 @@ abstract class RunSender<T extends RunBlock> {
           progressed = false;
           return stalled;
         });
+  }
+
+  /** Describes the failure of a message's validation, or of its token's. */
+  static ProducerState.Refusal describeInvalidMessage(IllegalArgumentException error) {
+    String reason =
+        error instanceof InvalidMessageException invalid
+            ? invalid.getReason().getCode()
+            : ErrorCode.WRONG_CLUSTER.getCode();
+    return new ProducerState.Refusal(reason, String.valueOf(error.getMessage()));
+  }
+
+  static void checkTokenSize(Frontier token) {
+    if (token.size() > ClientProtocol.MAX_TOKEN_ENTRIES) {
+      throw new InvalidMessageException(
+          RefusalReason.TOO_LARGE,
+          "the token would enlarge the context beyond the limit of "
+              + ClientProtocol.MAX_TOKEN_ENTRIES
+              + " entries");
+    }
   }
 
   /** Returns the reason of an unknown outcome while there is a connection. */

@@ -29,7 +29,7 @@ final class JsonLinesWriter {
     generator = JSON.createGenerator(new BufferedOutputStream(output, 64 << 10));
   }
 
-  void writeOutcome(PublishOutcome outcome) throws IOException {
+  void writeOutcome(PublishOutcome outcome, boolean resent) throws IOException {
     generator.writeStartObject();
     switch (outcome) {
       case PublishOutcome.Stored stored -> {
@@ -48,6 +48,9 @@ final class JsonLinesWriter {
         generator.writeStringField("status", "unknown");
         generator.writeStringField("reason", unknown.reason());
       }
+    }
+    if (resent) {
+      generator.writeBooleanField("resent", true);
     }
     endLine();
   }

@@ -1,9 +1,9 @@
 package io.meridel.cli.messaging;
 
 import io.meridel.client.ClientOptions;
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
-import io.meridel.client.PublishOutcome;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
 import io.meridel.wire.client.Token;
@@ -11,6 +11,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,20 @@ public final class PublishCommand implements Callable<Integer> {
       description = "When a message's outcome is reported as unknown (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
+  @Option(
+      names = "--outbox",
+      paramLabel = "FILE",
+      description =
+          "Keep each message in FILE until it is stored. A later run first resends what FILE has,"
+              + " and each message is delivered once.")
+  private @Nullable Path outboxFile;
+
+  @Option(
+      names = "--discard",
+      paramLabel = "ENTRY_ID",
+      description = "Drop this message of the outbox if a server refuses it. Repeatable.")
+  private List<String> discardedIds = new ArrayList<>();
+
   @Parameters(index = "0", arity = "0..1", paramLabel = "SUBJECT")
   private @Nullable String subject;
 
@@ -69,20 +84,30 @@ public final class PublishCommand implements Callable<Integer> {
         afterTokens.stream().map(text -> ArgumentText.parseToken("--after", text)).toList();
     // System.out would hide write errors.
     JsonLinesWriter writer = new JsonLinesWriter(new FileOutputStream(FileDescriptor.out));
-    MeridelClient client = MeridelClient.connect(createClientOptions());
     String failure;
-    try {
-      tokens.forEach(client::includeToken);
-      if (message == null) {
-        failure = new JsonLinesPublisher(client, writer, retain).publishLines(System.in);
-      } else {
-        PublishOutcome outcome = client.publish(retain ? message.withRetain() : message).join();
-        writer.writeOutcome(outcome);
-        writer.flush();
-        failure = JsonLinesPublisher.describeFailure(outcome);
+    try (FileOutbox outbox = outboxFile == null ? null : FileOutbox.open(outboxFile)) {
+      OutcomePrinter printer =
+          new OutcomePrinter(writer, outbox == null ? 0 : outbox.getPendingCount());
+      ClientOptions options =
+          connection.createClientOptions().setPublishTimeout(timeout).setOverloadTimeout(timeout);
+      MeridelClient client =
+          MeridelClient.connect(
+              outbox == null ? options : options.setOutbox(outbox).setOutboxListener(printer));
+      try {
+        tokens.forEach(client::includeToken);
+        discardedIds.forEach(client::discardEntry);
+        startPublishing(client, printer, message);
+        failure = printer.awaitOutcomes(timeout, client::isConnected);
+        if (failure == null) {
+          // The outbox must record the last outcomes, or the next run reports them again.
+          client.awaitOutcomes(timeout);
+        }
+      } finally {
+        client.close(Duration.ZERO);
       }
-    } finally {
-      client.close(Duration.ZERO);
+      if (failure != null && outbox != null) {
+        failure += "; %d messages remain in %s".formatted(outbox.getPendingCount(), outboxFile);
+      }
     }
     if (failure != null) {
       throw new CommandException(failure);
@@ -90,8 +115,23 @@ public final class PublishCommand implements Callable<Integer> {
     return 0;
   }
 
+  private void startPublishing(
+      MeridelClient client, OutcomePrinter printer, @Nullable OutgoingMessage message)
+      throws InterruptedException {
+    if (message != null) {
+      client.publish(retain ? message.withRetain() : message, printer.createCallback(0));
+    } else if (jsonLines) {
+      new JsonLinesPublisher(client, printer, retain).startReading(System.in);
+      return;
+    }
+    printer.endInput(null);
+  }
+
   private @Nullable OutgoingMessage createArgumentMessage() {
-    if (jsonLines && subject == null) {
+    if (outboxFile == null && !discardedIds.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "--discard requires --outbox");
+    }
+    if ((jsonLines || outboxFile != null) && subject == null) {
       return null;
     }
     if (subject == null || payload == null) {
@@ -101,9 +141,5 @@ public final class PublishCommand implements Callable<Integer> {
     return OutgoingMessage.of(
         ArgumentText.requireDecoded("SUBJECT", subject),
         ArgumentText.requireDecoded("PAYLOAD", payload).getBytes(StandardCharsets.UTF_8));
-  }
-
-  private ClientOptions createClientOptions() {
-    return connection.createClientOptions().setPublishTimeout(timeout).setOverloadTimeout(timeout);
   }
 }

@@ -78,7 +78,7 @@ public final class RetainedCommand {
                 .map(subject -> client.publish(OutgoingMessage.createDeletion(subject)))
                 .toList();
         for (int index = 0; index < outcomes.size(); index++) {
-          String failure = JsonLinesPublisher.describeFailure(outcomes.get(index).join());
+          String failure = OutcomePrinter.describeFailure(outcomes.get(index).join());
           if (failure != null) {
             throw new CommandException(
                 "deleted " + index + " of " + outcomes.size() + " subjects; then " + failure);

@@ -408,6 +408,10 @@ public final class ProducerState<T> {
     return nextSequence;
   }
 
+  public boolean hasUnsentRuns() {
+    return !unsent.isEmpty();
+  }
+
   public int getInFlightRunCount() {
     return inFlight.size();
   }

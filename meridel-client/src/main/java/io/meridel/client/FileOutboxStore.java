@@ -1,0 +1,318 @@
+package io.meridel.client;
+
+import io.meridel.client.OutboxFile.Location;
+import io.meridel.client.protocol.OutboxContext;
+import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxRecord;
+import io.meridel.client.protocol.OutboxState;
+import io.meridel.client.protocol.OutboxStore;
+import io.meridel.wire.MalformedDataException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store of a {@link FileOutbox}: a log in which the last state and the last context count. Once
+ * most of it is obsolete, the rest is copied to a new file, which replaces it.
+ */
+final class FileOutboxStore implements OutboxStore, Closeable {
+  /** An entry counts as at least this much, which bounds the memory of {@link #locations}. */
+  private static final int MIN_CHARGED_BYTES = 512;
+
+  private static final long MIN_COMPACTED_BYTES = 4 << 20;
+
+  /** Compaction then writes at most one byte for every four that were appended. */
+  private static final int MAX_SIZE_FACTOR = 5;
+
+  /** Closing any descriptor of a file ends the process's POSIX lock, so none opens it twice. */
+  private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final long maxBytes;
+  private final RandomAccessFile lockFile;
+  private OutboxFile file;
+
+  /** The entries above the state's progress, by last position. */
+  private NavigableMap<Long, Location> locations = new TreeMap<>();
+
+  private long chargedBytes;
+  private long lastPosition;
+  private OutboxRecord.State state = new OutboxRecord.State(0, OutboxState.EMPTY);
+  private OutboxContext context = OutboxContext.EMPTY;
+  private long minCompactedLength = MIN_COMPACTED_BYTES;
+  private boolean closed;
+
+  /** Set once the file's content is unknown. Only a recovery can tell it. */
+  private @Nullable IOException failure;
+
+  private FileOutboxStore(Path path, long maxBytes, RandomAccessFile lockFile, OutboxFile file) {
+    this.path = path;
+    this.maxBytes = maxBytes;
+    this.lockFile = lockFile;
+    this.file = file;
+  }
+
+  static FileOutboxStore open(Path file, long maxBytes) throws IOException {
+    Path path = createFile(file);
+    if (!OPEN_PATHS.add(path)) {
+      throw new IOException("outbox " + path + " is already open in this process");
+    }
+    List<Closeable> opened = new ArrayList<>();
+    try {
+      // The lock has its own file, because compaction replaces the other.
+      RandomAccessFile lockFile = new RandomAccessFile(path + ".lock", "rw");
+      opened.add(lockFile);
+      if (lockFile.getChannel().tryLock() == null) {
+        throw new IOException("it is locked by another process");
+      }
+      OutboxFile records = new OutboxFile(path);
+      opened.add(records);
+      FileOutboxStore store = new FileOutboxStore(path, maxBytes, lockFile, records);
+      records.recoverRecords(store::applyRecord);
+      Files.deleteIfExists(store.getTemporaryPath());
+      store.syncDirectory();
+      return store;
+    } catch (IOException | MalformedDataException e) {
+      try {
+        for (Closeable resource : opened) {
+          resource.close();
+        }
+      } finally {
+        OPEN_PATHS.remove(path);
+      }
+      throw new IOException("cannot open outbox " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Path createFile(Path file) throws IOException {
+    try {
+      try {
+        Files.createFile(file);
+      } catch (FileAlreadyExistsException e) {
+        if (!Files.isRegularFile(file)) {
+          throw new IOException("it is not a regular file", e);
+        }
+      }
+      return file.toRealPath();
+    } catch (IOException e) {
+      throw new IOException("cannot open outbox " + file + ": " + e, e);
+    }
+  }
+
+  @Override
+  public synchronized Snapshot readSnapshot() throws IOException {
+    checkUsable();
+    return new Snapshot(state.version(), state.state(), lastPosition, context);
+  }
+
+  @Override
+  public synchronized long appendEntries(List<OutboxEntry> entries) throws IOException {
+    long addedBytes =
+        entries.stream().mapToLong(entry -> computeChargedBytes(entry.block().size())).sum();
+    if (chargedBytes + addedBytes > maxBytes) {
+      throw new RejectedException(
+          "%s is full: %d bytes wait for outcomes, and %d more would exceed maxBytes %d"
+              .formatted(this, chargedBytes, addedBytes, maxBytes),
+          true);
+    }
+    long firstPosition = lastPosition + 1;
+    List<OutboxRecord> records = new ArrayList<>();
+    long position = firstPosition;
+    for (OutboxEntry entry : entries) {
+      records.add(new OutboxRecord.Entry(position, entry));
+      position += entry.count();
+    }
+    commitRecords(records);
+    return firstPosition;
+  }
+
+  @Override
+  public synchronized boolean writeState(long expectedVersion, long version, OutboxState newState)
+      throws IOException {
+    if (state.version() != expectedVersion) {
+      return false;
+    }
+    commitRecords(List.of(new OutboxRecord.State(version, newState)));
+    compactIfDue();
+    return true;
+  }
+
+  @Override
+  public synchronized List<Row> readRows(long firstPosition, long lastRead, int maxReadBytes)
+      throws IOException {
+    checkUsable();
+    List<Row> rows = new ArrayList<>();
+    long readBytes = 0;
+    for (Location location : locations.subMap(firstPosition, true, lastRead, true).values()) {
+      try {
+        OutboxRecord.Entry record = (OutboxRecord.Entry) file.readRecord(location);
+        rows.add(new Row(record.position(), record.entry()));
+      } catch (MalformedDataException e) {
+        if (rows.isEmpty()) {
+          throw new IOException(
+              this + " is damaged at byte " + location.offset() + ": " + e.getMessage(), e);
+        }
+        break;
+      }
+      readBytes += computeChargedBytes(location.length());
+      if (readBytes >= maxReadBytes) {
+        break;
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public synchronized OutboxContext updateContext(UnaryOperator<OutboxContext> update)
+      throws IOException {
+    commitRecords(List.of(new OutboxRecord.Context(update.apply(context))));
+    compactIfDue();
+    return context;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (!closed) {
+      closed = true;
+      try (lockFile) {
+        file.close();
+      } finally {
+        OPEN_PATHS.remove(path);
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "outbox " + path;
+  }
+
+  private void checkUsable() throws IOException {
+    if (closed) {
+      throw new RejectedException(this + " is closed", false);
+    }
+    if (failure != null) {
+      throw new RejectedException(this + " has failed, and must be reopened: " + failure, false);
+    }
+  }
+
+  private void commitRecords(List<OutboxRecord> records) throws IOException {
+    checkUsable();
+    long oldLength = file.getLength();
+    List<Location> written = new ArrayList<>();
+    try {
+      for (OutboxRecord record : records) {
+        written.add(file.appendRecord(OutboxFile.encodeRecord(record)));
+      }
+      file.sync();
+    } catch (IOException e) {
+      String message = "cannot write " + this + ": " + e.getMessage();
+      try {
+        file.truncate(oldLength);
+      } catch (IOException truncationError) {
+        failure = e;
+        throw new IOException(message, truncationError);
+      }
+      throw new RejectedException(message, false);
+    }
+    for (int index = 0; index < records.size(); index++) {
+      applyRecord(records.get(index), written.get(index));
+    }
+  }
+
+  private void applyRecord(OutboxRecord record, Location location) {
+    if (record instanceof OutboxRecord.Entry stored) {
+      lastPosition = stored.position() + stored.entry().count() - 1;
+      locations.put(lastPosition, location);
+      chargedBytes += computeChargedBytes(location.length());
+    } else if (record instanceof OutboxRecord.State stored) {
+      state = stored;
+      long position = stored.state().progress().position();
+      lastPosition = Math.max(lastPosition, position);
+      Map<Long, Location> completed = locations.headMap(position, true);
+      completed.values().forEach(each -> chargedBytes -= computeChargedBytes(each.length()));
+      completed.clear();
+    } else if (record instanceof OutboxRecord.Context stored) {
+      context = stored.context();
+    }
+  }
+
+  private static long computeChargedBytes(int length) {
+    return Math.max(MIN_CHARGED_BYTES, length);
+  }
+
+  /** The triggering write is already durable, so a failure here only delays the compaction. */
+  private void compactIfDue() {
+    if (file.getLength() < Math.max(minCompactedLength, MAX_SIZE_FACTOR * chargedBytes)) {
+      return;
+    }
+    try {
+      replaceFile();
+      minCompactedLength = MIN_COMPACTED_BYTES;
+    } catch (IOException e) {
+      minCompactedLength = file.getLength() + MIN_COMPACTED_BYTES;
+      System.getLogger(FileOutbox.class.getName())
+          .log(System.Logger.Level.WARNING, "cannot compact " + this, e);
+    }
+  }
+
+  private void replaceFile() throws IOException {
+    Path temporary = getTemporaryPath();
+    NavigableMap<Long, Location> newLocations = new TreeMap<>();
+    OutboxFile target = new OutboxFile(temporary);
+    try {
+      PosixFileAttributeView attributes =
+          Files.getFileAttributeView(path, PosixFileAttributeView.class);
+      if (attributes != null) {
+        Files.setPosixFilePermissions(temporary, attributes.readAttributes().permissions());
+      }
+      target.appendRecord(OutboxFile.encodeRecord(state));
+      target.appendRecord(OutboxFile.encodeRecord(new OutboxRecord.Context(context)));
+      for (Map.Entry<Long, Location> entry : locations.entrySet()) {
+        newLocations.put(entry.getKey(), target.copyRecord(file, entry.getValue()));
+      }
+      target.syncNewFile();
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      target.close();
+      Files.delete(temporary);
+      throw e;
+    }
+    OutboxFile replaced = file;
+    file = target;
+    locations = newLocations;
+    try (replaced) {
+      syncDirectory();
+    } catch (IOException e) {
+      // After a power loss the name could lead to the old file, which gets no further record.
+      failure = e;
+      throw e;
+    }
+  }
+
+  private Path getTemporaryPath() {
+    return Path.of(path + ".tmp");
+  }
+
+  /** An interrupt does not close this kind of channel. */
+  private void syncDirectory() throws IOException {
+    try (AsynchronousFileChannel directory = AsynchronousFileChannel.open(path.getParent())) {
+      directory.force(true);
+    }
+  }
+}

@@ -1,0 +1,728 @@
+package io.meridel.client.protocol;
+
+import io.meridel.client.protocol.OutboxState.Assignment;
+import io.meridel.client.protocol.OutboxState.Progress;
+import io.meridel.client.protocol.OutboxStore.Row;
+import io.meridel.client.protocol.OutboxStore.Snapshot;
+import io.meridel.wire.FirstCopy;
+import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
+import io.meridel.wire.RefusalReason;
+import io.meridel.wire.client.ServerFrame;
+import io.meridel.wire.message.MessageLimits;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the messages of an outbox to a {@link ProducerState}. It has no threads, storage or clocks:
+ * the caller executes what {@link #pollTask} and {@link #pollQuery} return.
+ *
+ * <p>No (id, sequence) ever has two contents or two pasts, even if the store is restored or cloned:
+ *
+ * <ul>
+ *   <li>A message is read for transmission only after its assignment is durable, and only while the
+ *       store still has that state's version.
+ *   <li>Only the relay that drew an id assigns numbers of it, and only until one of its writes
+ *       fails or the version changes. A fresh id follows once all assigned messages have outcomes.
+ *   <li>A refused message is retried. Discarding it retires the id.
+ * </ul>
+ *
+ * <p>Any number of relays may share a store. One that finds another's version stands by until that
+ * stops making progress. This only saves work: safety rests on the conditional write.
+ */
+public final class OutboxRelay {
+  private static final long TAKEOVER_TIMEOUT_MILLIS = 3000;
+  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final long CONTEXT_INTERVAL_MILLIS = 200;
+
+  /** Bounds the state's size. While all are open, the next assignment covers more messages. */
+  private static final int MAX_ASSIGNMENT_COUNT = 16;
+
+  private static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_LOADED_BYTES = 16 << 20;
+  private static final int RUN_OVERHEAD_BYTES = 1024;
+
+  /** Calls to the store. The caller runs one at a time, and then its result like any other call. */
+  public interface Task {
+    Runnable execute(OutboxStore store);
+  }
+
+  /** Receives the relay's events. It must not call the relay. */
+  public interface Listener {
+    /** The oldest entries from {@link #submitEntry} are durable, from {@code position} on. */
+    void onAppended(long position, int entryCount);
+
+    /**
+     * Of the submitted entries, the oldest {@code uncertainCount} may be stored and no other is.
+     */
+    void onAppendFailed(int uncertainCount, IOException error);
+
+    /** The store keeps {@code row} until the caller runs {@code confirmation}, in this order. */
+    void onStored(
+        Row row, ServerFrame.Stored stored, List<FirstCopy> firstCopies, Runnable confirmation);
+
+    /** Returns whether to discard the first message of {@code row}, which is otherwise retried. */
+    boolean onRefused(Row row, RefusalReason reason);
+
+    void onDiscarded(Row row, RefusalReason reason);
+
+    /** The caller must start a session as {@link #getProducer}. */
+    void onProducerChanged();
+
+    /** Another relay or a restore has changed the store, so known positions may get no outcome. */
+    void onReplaced();
+
+    /** A task has failed, and is retried. */
+    void onStoreError(IOException error);
+  }
+
+  private interface StoreCall<R> {
+    R apply(OutboxStore store) throws IOException;
+  }
+
+  private record Write(long version, OutboxState state, boolean discards) {}
+
+  private record Discard(Row row, RefusalReason reason) {}
+
+  private static final class Submission {
+    OutboxEntry entry;
+    boolean awaitsAnswer;
+    OutboxDependencies.@Nullable Query query;
+
+    Submission(OutboxEntry entry) {
+      this.entry = entry;
+      this.awaitsAnswer = entry.hasRetained();
+    }
+  }
+
+  private final String user;
+  private final long maxPollMillis;
+  private final RandomGenerator random;
+  private final Listener listener;
+  private final ProducerState<OutboxEntry> producerState;
+  private final OutboxContextKeeper contextKeeper;
+  private final OutboxDependencies dependencies = new OutboxDependencies();
+  private final Deque<Submission> submissions = new ArrayDeque<>();
+  private final Deque<Row> loadedRows = new ArrayDeque<>();
+
+  /** The store's version, state and last position, as last read or written. */
+  private long version;
+
+  private OutboxState state = OutboxState.EMPTY;
+  private long lastPosition;
+
+  private boolean started;
+  private boolean active;
+  private boolean stopping;
+  private boolean ownsVersion;
+  private boolean ownsProducer;
+  private long activationCount;
+  private volatile ProducerId producer;
+  private ProducerId freshProducer;
+
+  /** The outcomes that servers have given, and those of them that the caller has confirmed. */
+  private Progress acknowledged = state.progress();
+
+  private Progress confirmed = state.progress();
+  private long loadedPosition;
+  private long loadedBytes;
+  private List<FirstCopy> firstCopies = List.of();
+  private @Nullable Discard discard;
+
+  /** A write that has failed, until a snapshot shows whether it took effect. */
+  private @Nullable Write uncertainWrite;
+
+  private boolean taskRunning;
+  private int taskTurn;
+  private long nowMillis;
+  private long retryAtMillis;
+  private long unchangedSinceMillis;
+  private long contextDueMillis;
+  private long pollAtMillis;
+  private long pollDelayMillis = 1;
+  private long snapshotRequestCount = 1;
+  private long servedRequestCount;
+
+  /**
+   * Creates a relay whose first task reads the store.
+   *
+   * @param maxPollMillis the longest interval between snapshots, which find other writers' changes
+   */
+  public OutboxRelay(
+      String user,
+      int serverCount,
+      long maxPollMillis,
+      CausalContext context,
+      RandomGenerator random,
+      Listener listener) {
+    this.user = user;
+    this.maxPollMillis = maxPollMillis;
+    this.random = random;
+    this.listener = listener;
+    this.producerState = new ProducerState<>(serverCount, context, new OutcomeListener());
+    this.contextKeeper = new OutboxContextKeeper(context);
+    this.freshProducer = ProducerId.generate(random, user);
+    this.producer = freshProducer;
+  }
+
+  /** Returns the state whose runs the caller transmits. Outcomes go through this class. */
+  public ProducerState<OutboxEntry> getProducerState() {
+    return producerState;
+  }
+
+  /** Returns the id of those runs, before its binding to the user. Any thread may call this. */
+  public ProducerId getProducer() {
+    return producer;
+  }
+
+  public OutboxContext getContext() {
+    return contextKeeper.getContext();
+  }
+
+  public void setCluster(long clusterId, MessageLimits limits) {
+    contextKeeper.setCluster(clusterId, limits);
+  }
+
+  /**
+   * Queues an entry for the store. Its retained messages also replace what the server has delivered
+   * by now, so it first waits for that answer or for {@link #releaseSubmissions}.
+   */
+  public void submitEntry(OutboxEntry entry) {
+    submissions.add(new Submission(entry));
+    dependencies.addContact(producerState.getContact());
+    if (!active) {
+      requestSnapshot();
+    }
+  }
+
+  /** Lets the submitted entries go to the store with the server's last known frontier. */
+  public void releaseSubmissions() {
+    for (Submission submission : submissions) {
+      if (submission.awaitsAnswer) {
+        submission.awaitsAnswer = false;
+        submission.entry = submission.entry.joinToken(producerState.getContact().getFrontier());
+      }
+    }
+  }
+
+  /** Records that this client's app has added an entry itself, which may commit later. */
+  public void onEnqueued() {
+    if (active) {
+      dependencies.addContact(producerState.getContact());
+    }
+    requestSnapshot();
+  }
+
+  /** Reads the store next, and then at doubling intervals. */
+  public void requestSnapshot() {
+    snapshotRequestCount++;
+    pollDelayMillis = 1;
+  }
+
+  /** Leaves only the tasks that save what is in memory. */
+  public void stop() {
+    stopping = true;
+    releaseSubmissions();
+  }
+
+  /**
+   * Returns whether all messages have outcomes, and if {@code durably} whether the store says so.
+   */
+  public boolean isDrained(boolean durably) {
+    return servedRequestCount == snapshotRequestCount
+        && submissions.isEmpty()
+        && (durably || !active ? state.progress() : acknowledged).position() >= lastPosition;
+  }
+
+  /** Returns the time at which a task is due without a further event, or the context's check is. */
+  public long getNextTaskMillis() {
+    return Math.max(retryAtMillis, servedRequestCount < snapshotRequestCount ? 0 : pollAtMillis);
+  }
+
+  /**
+   * Returns whether a change of the client's context, which causes no event, has made a task due.
+   */
+  public boolean isContextDue(long timeMillis) {
+    return (stopping || timeMillis >= contextDueMillis) && contextKeeper.hasUnsavedFrontier();
+  }
+
+  /** Returns the frontier query that is due, or null. */
+  public OutboxDependencies.@Nullable Query pollQuery() {
+    boolean due =
+        submissions.stream().anyMatch(submission -> submission.awaitsAnswer)
+            || (active
+                && (lastPosition > Math.max(dependencies.getPosition(), state.getAssignedPosition())
+                    || (submissions.isEmpty() && dependencies.hasUnqueriedContact())));
+    OutboxDependencies.Query query =
+        due && !stopping ? dependencies.startQuery(lastPosition) : null;
+    if (query != null && query.isComplete()) {
+      submissions.forEach(submission -> submission.query = query);
+    }
+    return query;
+  }
+
+  public void onAnswer(OutboxDependencies.Query query, Frontier answer) {
+    dependencies.applyAnswer(query, answer, producerState.getContact());
+    for (Submission submission : submissions) {
+      if (submission.awaitsAnswer && query.equals(submission.query)) {
+        submission.awaitsAnswer = false;
+        submission.entry = submission.entry.joinToken(dependencies.getFrontier().join(answer));
+      }
+    }
+  }
+
+  public void onStored(ServerFrame.Stored stored, List<FirstCopy> storedFirstCopies) {
+    firstCopies = storedFirstCopies;
+    producerState.onStored(stored, storedFirstCopies);
+  }
+
+  /** Applies a refusal, and returns when the caller must start the next session. */
+  public ProducerState.Retry onRefused(ServerFrame.Refused refused) {
+    ProducerState.Retry retry = producerState.onRefused(refused);
+    // With an earlier run in flight, the retry reports the refusal again.
+    if (retry != ProducerState.Retry.AFTER_DELAY
+        || refused.reason() == RefusalReason.CATCHING_UP
+        || producerState.getInFlightRunCount() > 0
+        || !listener.onRefused(loadedRows.getFirst(), refused.reason())) {
+      return retry;
+    }
+    discard = new Discard(loadedRows.getFirst(), refused.reason());
+    unloadRows(1, Frontier.EMPTY);
+    return ProducerState.Retry.NONE;
+  }
+
+  /** Returns the next task, or null if none is due or one has no result yet. */
+  public @Nullable Task pollTask(long timeMillis) {
+    nowMillis = timeMillis;
+    if (taskRunning || nowMillis < retryAtMillis) {
+      return null;
+    }
+    if (!started || uncertainWrite != null) {
+      return createSnapshotTask();
+    }
+    if (contextKeeper.hasUnsavedCluster()) {
+      return createContextTask();
+    }
+    // Under load every kind of task is always due, so they take turns.
+    for (int attempt = 0; attempt < 5; attempt++) {
+      taskTurn = (taskTurn + 1) % 5;
+      Task task =
+          switch (taskTurn) {
+            case 0 -> isSnapshotDue() ? createSnapshotTask() : null;
+            case 1 -> pollAppendTask();
+            case 2 -> pollWriteTask();
+            case 3 -> pollReadTask();
+            default -> isContextDue(nowMillis) ? createContextTask() : null;
+          };
+      if (task != null) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private boolean isSnapshotDue() {
+    return servedRequestCount < snapshotRequestCount || (nowMillis >= pollAtMillis && !stopping);
+  }
+
+  private Task createSnapshotTask() {
+    long requestCount = snapshotRequestCount;
+    return createTask(
+        OutboxStore::readSnapshot,
+        snapshot -> {
+          if (checkSnapshot(snapshot)) {
+            servedRequestCount = requestCount;
+            applySnapshot(snapshot);
+          }
+        },
+        error -> failTask(0, error));
+  }
+
+  private boolean checkSnapshot(Snapshot snapshot) {
+    String storedUser = snapshot.state().producer().user();
+    if (!snapshot.state().assignments().isEmpty() && !storedUser.equals(user)) {
+      // Servers bind an id to its user, so these resends would not count as duplicates.
+      failTask(
+          0,
+          new IOException(
+              "the outbox has unconfirmed messages of user '%s'; connect as that user, not as '%s', until they are stored"
+                  .formatted(storedUser, user)));
+      return false;
+    }
+    return checkCluster(snapshot.context());
+  }
+
+  private boolean checkCluster(OutboxContext stored) {
+    if (contextKeeper.isOtherCluster(stored)) {
+      failTask(
+          0,
+          new IOException(
+              "the outbox belongs to cluster %s, and the client to cluster %s"
+                  .formatted(
+                      Ids.format(stored.clusterId()), Ids.format(getContext().clusterId()))));
+      return false;
+    }
+    return true;
+  }
+
+  private void applySnapshot(Snapshot snapshot) {
+    contextKeeper.onRead(snapshot.context());
+    if (uncertainWrite != null && uncertainWrite.version == snapshot.version()) {
+      applyWrite(uncertainWrite);
+      ownsProducer = false;
+    }
+    uncertainWrite = null;
+    if (snapshot.version() != version || snapshot.lastPosition() < lastPosition) {
+      deactivate();
+    }
+    if (snapshot.version() != version || lastPosition == state.progress().position()) {
+      unchangedSinceMillis = nowMillis;
+    }
+    if (active && snapshot.lastPosition() > lastPosition) {
+      pollDelayMillis = 1;
+    }
+    pollAtMillis = nowMillis + pollDelayMillis;
+    pollDelayMillis = Math.min(maxPollMillis, 2 * pollDelayMillis);
+    version = snapshot.version();
+    state = snapshot.state();
+    lastPosition = snapshot.lastPosition();
+    if (!active
+        && (!started
+            || !submissions.isEmpty()
+            || nowMillis - unchangedSinceMillis >= TAKEOVER_TIMEOUT_MILLIS)) {
+      active = true;
+      acknowledged = state.progress();
+      confirmed = state.progress();
+      loadedPosition = confirmed.position();
+      if (!state.assignments().isEmpty()) {
+        startProducer();
+      }
+    }
+    started = true;
+  }
+
+  private void deactivate() {
+    if (active) {
+      active = false;
+      ownsVersion = false;
+      ownsProducer = false;
+      discard = null;
+      activationCount++;
+      dependencies.resetPosition();
+      unloadRows(1, Frontier.EMPTY);
+      requestSnapshot();
+      listener.onReplaced();
+    }
+  }
+
+  private void startProducer() {
+    Progress progress = state.progress();
+    unloadRows(progress.position() + 1 - state.producer().basePosition(), progress.token());
+    loadedPosition = progress.position();
+    producer = state.producer().id();
+    listener.onProducerChanged();
+  }
+
+  private void unloadRows(long nextSequence, Frontier previousToken) {
+    loadedRows.clear();
+    loadedBytes = 0;
+    producerState.restart(nextSequence, previousToken);
+  }
+
+  /** Only the relay that sends an entry can report its outcome, so it first writes its version. */
+  private @Nullable Task pollAppendTask() {
+    List<OutboxEntry> entries = new ArrayList<>();
+    for (Submission submission : submissions) {
+      if (!ownsVersion || submission.awaitsAnswer) {
+        break;
+      }
+      entries.add(submission.entry);
+    }
+    if (entries.isEmpty()) {
+      return null;
+    }
+    return createTask(
+        store -> store.appendEntries(entries),
+        position -> {
+          if (position <= lastPosition) {
+            deactivate();
+          }
+          lastPosition = position - 1;
+          entries.forEach(entry -> lastPosition += submissions.remove().entry.count());
+          listener.onAppended(position, entries.size());
+          if (!active) {
+            listener.onReplaced();
+          }
+        },
+        error -> {
+          if (error instanceof OutboxStore.RejectedException) {
+            // The store may still take the smaller writes that empty it.
+            failSubmissions(0, error);
+          } else {
+            ownsProducer = false;
+            failTask(entries.size(), error);
+          }
+        });
+  }
+
+  private @Nullable Task pollWriteTask() {
+    if (!active || (discard != null && !confirmed.equals(acknowledged))) {
+      return null;
+    }
+    OutboxState next = createNextState();
+    if (next.equals(state) && (ownsVersion || submissions.isEmpty())) {
+      return null;
+    }
+    if (!next.producer().equals(state.producer())) {
+      freshProducer = ProducerId.generate(random, user);
+    }
+    long expectedVersion = version;
+    Write write = new Write(random.nextLong(), next, discard != null);
+    return createTask(
+        store -> store.writeState(expectedVersion, write.version, write.state),
+        written -> {
+          if (written) {
+            applyWrite(write);
+          } else {
+            deactivate();
+          }
+        },
+        error -> {
+          ownsProducer = false;
+          uncertainWrite = write;
+          failTask(0, error);
+        });
+  }
+
+  private OutboxState createNextState() {
+    if (discard != null) {
+      return state
+          .withProgress(
+              new Progress(discard.row.position(), confirmed.token(), confirmed.retainedToken()))
+          .withProducer(freshProducer, user);
+    }
+    OutboxState next = state.withProgress(confirmed);
+    if (stopping
+        || dependencies.getPosition() <= next.getAssignedPosition()
+        || next.assignments().size() >= (ownsProducer ? MAX_ASSIGNMENT_COUNT : 1)) {
+      return next;
+    }
+    return (ownsProducer ? next : next.withProducer(freshProducer, user))
+        .withAssignment(new Assignment(dependencies.getPosition(), dependencies.getFrontier()));
+  }
+
+  private void applyWrite(Write write) {
+    OutboxState previous = state;
+    version = write.version;
+    state = write.state;
+    ownsVersion = true;
+    if (state.getAssignedPosition() > previous.getAssignedPosition()) {
+      dependencies.removeAssigned(state.assignments().get(state.assignments().size() - 1));
+    }
+    if (write.discards && discard != null) {
+      acknowledged = state.progress();
+      confirmed = state.progress();
+      listener.onDiscarded(discard.row, discard.reason);
+      discard = null;
+    }
+    if (!state.producer().equals(previous.producer())) {
+      ownsProducer = true;
+      startProducer();
+    }
+  }
+
+  private @Nullable Task pollReadTask() {
+    long firstPosition = loadedPosition + 1;
+    long assignedPosition = state.getAssignedPosition();
+    if (!active
+        || stopping
+        || discard != null
+        || firstPosition > assignedPosition
+        || loadedBytes >= MAX_LOADED_BYTES) {
+      return null;
+    }
+    long expectedVersion = version;
+    return createTask(
+        store -> {
+          List<Row> rows = store.readRows(firstPosition, assignedPosition, MAX_READ_BYTES);
+          // After a restore, the positions can hold other messages.
+          return store.readSnapshot().version() == expectedVersion
+              ? checkRows(rows, firstPosition)
+              : List.<Row>of();
+        },
+        rows -> {
+          if (rows.isEmpty()) {
+            deactivate();
+          } else if (discard == null) {
+            rows.forEach(this::loadRow);
+          }
+        },
+        error -> failTask(0, error));
+  }
+
+  /** Returns the rows up to the first missing one. */
+  private static List<Row> checkRows(List<Row> rows, long firstPosition) throws IOException {
+    int rowCount = 0;
+    for (long position = firstPosition;
+        rowCount < rows.size() && rows.get(rowCount).position() <= position;
+        rowCount++) {
+      position = rows.get(rowCount).getLastPosition() + 1;
+    }
+    if (rowCount == 0) {
+      throw new IOException("the outbox is damaged: message " + firstPosition + " is missing");
+    }
+    return rows.subList(0, rowCount);
+  }
+
+  private void loadRow(Row row) {
+    if (row.position() <= loadedPosition) {
+      splitRow(row).stream()
+          .filter(part -> part.position() > loadedPosition)
+          .forEach(this::loadRow);
+      return;
+    }
+    OutboxEntry entry = row.entry();
+    producerState.enqueueFixed(
+        entry.count(),
+        entry.block().size(),
+        state.getDependency(row.position()),
+        entry.token().join(state.producer().replacedToken()),
+        entry);
+    loadedRows.add(row);
+    loadedPosition = row.getLastPosition();
+    loadedBytes += computeMemoryBytes(row);
+  }
+
+  private static List<Row> splitRow(Row row) {
+    List<Row> parts = new ArrayList<>();
+    row.entry()
+        .splitMessages()
+        .forEach(part -> parts.add(new Row(row.position() + parts.size(), part)));
+    return parts;
+  }
+
+  private static long computeMemoryBytes(Row row) {
+    return row.entry().block().size() + RUN_OVERHEAD_BYTES;
+  }
+
+  private Task createContextTask() {
+    OutboxContextKeeper.Update update = contextKeeper.createUpdate();
+    contextDueMillis = nowMillis + CONTEXT_INTERVAL_MILLIS;
+    return createTask(
+        store -> store.updateContext(update.operator()),
+        result -> {
+          if (checkCluster(result)) {
+            contextKeeper.onSaved(update, result);
+          }
+        },
+        error -> failTask(0, error));
+  }
+
+  private <R> Task createTask(
+      StoreCall<R> call, Consumer<R> resultHandler, Consumer<IOException> errorHandler) {
+    taskRunning = true;
+    return store -> {
+      Runnable handler = executeCall(store, call, resultHandler, errorHandler);
+      return () -> {
+        taskRunning = false;
+        handler.run();
+      };
+    };
+  }
+
+  private static <R> Runnable executeCall(
+      OutboxStore store,
+      StoreCall<R> call,
+      Consumer<R> resultHandler,
+      Consumer<IOException> errorHandler) {
+    try {
+      R result = call.apply(store);
+      return () -> resultHandler.accept(result);
+    } catch (IOException e) {
+      return () -> errorHandler.accept(e);
+    } catch (RuntimeException e) {
+      return () -> errorHandler.accept(new IOException("the outbox has failed: " + e, e));
+    }
+  }
+
+  private void failTask(int uncertainCount, IOException error) {
+    retryAtMillis = nowMillis + RETRY_DELAY_MILLIS;
+    requestSnapshot();
+    failSubmissions(uncertainCount, error);
+    listener.onStoreError(error);
+  }
+
+  private void failSubmissions(int uncertainCount, IOException error) {
+    if (!submissions.isEmpty()) {
+      submissions.clear();
+      listener.onAppendFailed(uncertainCount, error);
+    }
+  }
+
+  private final class OutcomeListener implements ProducerState.Listener<OutboxEntry> {
+    @Override
+    public void onStored(ProducerState.Run<OutboxEntry> run, ServerFrame.Stored stored) {
+      Row row = loadedRows.remove();
+      loadedBytes -= computeMemoryBytes(row);
+      Frontier token =
+          stored
+              .dependencies()
+              .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
+      Progress progress =
+          new Progress(
+              row.getLastPosition(),
+              token,
+              // A later copy also follows other apps' values, which the next id must not replace.
+              row.entry().hasRetained()
+                  ? FirstCopy.selectToken(firstCopies, run.getLastSequence(), token)
+                  : acknowledged.retainedToken());
+      acknowledged = progress;
+      long activation = activationCount;
+      listener.onStored(
+          row,
+          stored,
+          firstCopies,
+          () -> confirmed = activation == activationCount ? progress : confirmed);
+    }
+
+    @Override
+    public void onRefused(ProducerState.Run<OutboxEntry> run, ProducerState.Refusal refusal) {
+      throw new IllegalStateException("a fixed run was refused as " + refusal.reason());
+    }
+
+    @Override
+    public List<OutboxEntry> splitMessages(OutboxEntry entry) {
+      List<Row> rows = new ArrayList<>();
+      List<Row> parts = List.of();
+      for (Row row : loadedRows) {
+        if (row.entry().equals(entry)) {
+          parts = splitRow(row);
+          rows.addAll(parts);
+        } else {
+          rows.add(row);
+        }
+      }
+      loadedRows.clear();
+      loadedRows.addAll(rows);
+      loadedBytes = rows.stream().mapToLong(OutboxRelay::computeMemoryBytes).sum();
+      return parts.stream().map(Row::entry).toList();
+    }
+
+    @Override
+    public int getBlockBytes(OutboxEntry entry) {
+      return entry.block().size();
+    }
+
+    @Override
+    public List<Long> getRetainedSubjectHashes(OutboxEntry entry) {
+      return List.of();
+    }
+  }
+}
