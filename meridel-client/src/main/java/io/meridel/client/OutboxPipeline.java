@@ -356,6 +356,7 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
     }
   }
 
+  @SuppressWarnings("WaitNotInLoop") // The caller loops.
   private void awaitTask() {
     try {
       long waitMillis = Math.max(1, relay.getNextTaskMillis() - getNowMillis());

@@ -1,6 +1,5 @@
 package io.meridel.cli.messaging;
 
-import java.util.concurrent.CompletableFuture;
 import io.meridel.client.OutboxListener;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -31,13 +31,13 @@ final class OutcomePrinter implements OutboxListener {
   private long printedCount;
   private long failureCount;
   private @Nullable String firstFailure;
-private boolean firstFailureHasLine;
+  private boolean firstFailureHasLine;
   private @Nullable String refusalReason;
   private @Nullable IOException writeError;
   private long printedAtNanos;
   private boolean unflushed;
   private boolean inputEnded;
-private @Nullable Throwable inputError;
+  private @Nullable Throwable inputError;
 
   /** {@code number} is the input's line number, or 0. */
   private record Line(long number, PublishOutcome outcome) {}
@@ -64,8 +64,6 @@ private @Nullable Throwable inputError;
     inputError = error;
     notifyAll();
   }
-
-  
 
   /**
    * Flushes the output until the input has ended and all outcomes are written. Resent messages are
@@ -96,8 +94,6 @@ private @Nullable Throwable inputError;
         : "%d of %d messages are not confirmed as stored; first at %s"
             .formatted(failureCount, printedCount, firstFailure);
   }
-
-  
 
   @Override
   public synchronized void onOutcome(OutgoingMessage message, PublishOutcome outcome) {
@@ -165,7 +161,7 @@ private @Nullable Throwable inputError;
               + description;
     }
     try {
-      if (writeError  == null) {
+      if (writeError == null) {
         writer.writeOutcome(line.outcome, resent);
       }
     } catch (IOException e) {
@@ -174,7 +170,7 @@ private @Nullable Throwable inputError;
   }
 
   private void flushWriter() throws IOException {
-    if (writeError  != null) {
+    if (writeError != null) {
       throw writeError;
     }
     unflushed = false;

@@ -12,9 +12,6 @@ import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageLimits;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -46,8 +43,6 @@ public final class OutboxRelay {
   private static final int MAX_ASSIGNMENT_COUNT = 16;
 
   private static final int MAX_READ_BYTES = 4 << 20;
-  private static final int MAX_LOADED_BYTES = 16 << 20;
-  private static final int RUN_OVERHEAD_BYTES = 1024;
 
   /** Calls to the store. The caller runs one at a time, and then its result like any other call. */
   public interface Task {
@@ -91,17 +86,6 @@ public final class OutboxRelay {
 
   private record Discard(Row row, RefusalReason reason) {}
 
-  private static final class Submission {
-    OutboxEntry entry;
-    boolean awaitsAnswer;
-    OutboxDependencies.@Nullable Query query;
-
-    Submission(OutboxEntry entry) {
-      this.entry = entry;
-      this.awaitsAnswer = entry.hasRetained();
-    }
-  }
-
   private final String user;
   private final long maxPollMillis;
   private final RandomGenerator random;
@@ -109,8 +93,8 @@ public final class OutboxRelay {
   private final ProducerState<OutboxEntry> producerState;
   private final OutboxContextKeeper contextKeeper;
   private final OutboxDependencies dependencies = new OutboxDependencies();
-  private final Deque<Submission> submissions = new ArrayDeque<>();
-  private final Deque<Row> loadedRows = new ArrayDeque<>();
+  private final OutboxSubmissions submissions = new OutboxSubmissions();
+  private final OutboxWindow window;
 
   /** The store's version, state and last position, as last read or written. */
   private long version;
@@ -123,17 +107,10 @@ public final class OutboxRelay {
   private boolean stopping;
   private boolean ownsVersion;
   private boolean ownsProducer;
-  private long activationCount;
+
   private volatile ProducerId producer;
   private ProducerId freshProducer;
 
-  /** The outcomes that servers have given, and those of them that the caller has confirmed. */
-  private Progress acknowledged = state.progress();
-
-  private Progress confirmed = state.progress();
-  private long loadedPosition;
-  private long loadedBytes;
-  private List<FirstCopy> firstCopies = List.of();
   private @Nullable Discard discard;
 
   /** A write that has failed, until a snapshot shows whether it took effect. */
@@ -166,7 +143,8 @@ public final class OutboxRelay {
     this.maxPollMillis = maxPollMillis;
     this.random = random;
     this.listener = listener;
-    this.producerState = new ProducerState<>(serverCount, context, new OutcomeListener());
+    this.window = new OutboxWindow(serverCount, context, listener);
+    this.producerState = window.getProducerState();
     this.contextKeeper = new OutboxContextKeeper(context);
     this.freshProducer = ProducerId.generate(random, user);
     this.producer = freshProducer;
@@ -195,7 +173,7 @@ public final class OutboxRelay {
    * by now, so it first waits for that answer or for {@link #releaseSubmissions}.
    */
   public void submitEntry(OutboxEntry entry) {
-    submissions.add(new Submission(entry));
+    submissions.addEntry(entry);
     dependencies.addContact(producerState.getContact());
     if (!active) {
       requestSnapshot();
@@ -204,12 +182,7 @@ public final class OutboxRelay {
 
   /** Lets the submitted entries go to the store with the server's last known frontier. */
   public void releaseSubmissions() {
-    for (Submission submission : submissions) {
-      if (submission.awaitsAnswer) {
-        submission.awaitsAnswer = false;
-        submission.entry = submission.entry.joinToken(producerState.getContact().getFrontier());
-      }
-    }
+    submissions.releaseAll(producerState.getContact().getFrontier());
   }
 
   /** Records that this client's app has added an entry itself, which may commit later. */
@@ -238,7 +211,8 @@ public final class OutboxRelay {
   public boolean isDrained(boolean durably) {
     return servedRequestCount == snapshotRequestCount
         && submissions.isEmpty()
-        && (durably || !active ? state.progress() : acknowledged).position() >= lastPosition;
+        && (durably || !active ? state.progress() : window.getAcknowledged()).position()
+            >= lastPosition;
   }
 
   /** Returns the time at which a task is due without a further event, or the context's check is. */
@@ -256,31 +230,25 @@ public final class OutboxRelay {
   /** Returns the frontier query that is due, or null. */
   public OutboxDependencies.@Nullable Query pollQuery() {
     boolean due =
-        submissions.stream().anyMatch(submission -> submission.awaitsAnswer)
+        submissions.needsAnswer()
             || (active
                 && (lastPosition > Math.max(dependencies.getPosition(), state.getAssignedPosition())
                     || (submissions.isEmpty() && dependencies.hasUnqueriedContact())));
     OutboxDependencies.Query query =
         due && !stopping ? dependencies.startQuery(lastPosition) : null;
     if (query != null && query.isComplete()) {
-      submissions.forEach(submission -> submission.query = query);
+      submissions.onQuery(query);
     }
     return query;
   }
 
   public void onAnswer(OutboxDependencies.Query query, Frontier answer) {
     dependencies.applyAnswer(query, answer, producerState.getContact());
-    for (Submission submission : submissions) {
-      if (submission.awaitsAnswer && query.equals(submission.query)) {
-        submission.awaitsAnswer = false;
-        submission.entry = submission.entry.joinToken(dependencies.getFrontier().join(answer));
-      }
-    }
+    submissions.onAnswer(query, dependencies.getFrontier());
   }
 
-  public void onStored(ServerFrame.Stored stored, List<FirstCopy> storedFirstCopies) {
-    firstCopies = storedFirstCopies;
-    producerState.onStored(stored, storedFirstCopies);
+  public void onStored(ServerFrame.Stored stored, List<FirstCopy> firstCopies) {
+    window.applyOutcome(stored, firstCopies);
   }
 
   /** Applies a refusal, and returns when the caller must start the next session. */
@@ -290,11 +258,11 @@ public final class OutboxRelay {
     if (retry != ProducerState.Retry.AFTER_DELAY
         || refused.reason() == RefusalReason.CATCHING_UP
         || producerState.getInFlightRunCount() > 0
-        || !listener.onRefused(loadedRows.getFirst(), refused.reason())) {
+        || !listener.onRefused(window.getOldestRow(), refused.reason())) {
       return retry;
     }
-    discard = new Discard(loadedRows.getFirst(), refused.reason());
-    unloadRows(1, Frontier.EMPTY);
+    discard = new Discard(window.getOldestRow(), refused.reason());
+    window.dropRuns();
     return ProducerState.Retry.NONE;
   }
 
@@ -398,9 +366,7 @@ public final class OutboxRelay {
             || !submissions.isEmpty()
             || nowMillis - unchangedSinceMillis >= TAKEOVER_TIMEOUT_MILLIS)) {
       active = true;
-      acknowledged = state.progress();
-      confirmed = state.progress();
-      loadedPosition = confirmed.position();
+      window.reset(state);
       if (!state.assignments().isEmpty()) {
         startProducer();
       }
@@ -414,37 +380,23 @@ public final class OutboxRelay {
       ownsVersion = false;
       ownsProducer = false;
       discard = null;
-      activationCount++;
+
       dependencies.resetPosition();
-      unloadRows(1, Frontier.EMPTY);
+      window.dropRuns();
       requestSnapshot();
       listener.onReplaced();
     }
   }
 
   private void startProducer() {
-    Progress progress = state.progress();
-    unloadRows(progress.position() + 1 - state.producer().basePosition(), progress.token());
-    loadedPosition = progress.position();
+    window.reset(state);
     producer = state.producer().id();
     listener.onProducerChanged();
   }
 
-  private void unloadRows(long nextSequence, Frontier previousToken) {
-    loadedRows.clear();
-    loadedBytes = 0;
-    producerState.restart(nextSequence, previousToken);
-  }
-
   /** Only the relay that sends an entry can report its outcome, so it first writes its version. */
   private @Nullable Task pollAppendTask() {
-    List<OutboxEntry> entries = new ArrayList<>();
-    for (Submission submission : submissions) {
-      if (!ownsVersion || submission.awaitsAnswer) {
-        break;
-      }
-      entries.add(submission.entry);
-    }
+    List<OutboxEntry> entries = ownsVersion ? submissions.listReadyEntries() : List.of();
     if (entries.isEmpty()) {
       return null;
     }
@@ -455,7 +407,7 @@ public final class OutboxRelay {
             deactivate();
           }
           lastPosition = position - 1;
-          entries.forEach(entry -> lastPosition += submissions.remove().entry.count());
+          entries.forEach(entry -> lastPosition += submissions.removeOldest().count());
           listener.onAppended(position, entries.size());
           if (!active) {
             listener.onReplaced();
@@ -473,7 +425,7 @@ public final class OutboxRelay {
   }
 
   private @Nullable Task pollWriteTask() {
-    if (!active || (discard != null && !confirmed.equals(acknowledged))) {
+    if (!active || (discard != null && !window.getConfirmed().equals(window.getAcknowledged()))) {
       return null;
     }
     OutboxState next = createNextState();
@@ -502,6 +454,7 @@ public final class OutboxRelay {
   }
 
   private OutboxState createNextState() {
+    Progress confirmed = window.getConfirmed();
     if (discard != null) {
       return state
           .withProgress(
@@ -527,8 +480,7 @@ public final class OutboxRelay {
       dependencies.removeAssigned(state.assignments().get(state.assignments().size() - 1));
     }
     if (write.discards && discard != null) {
-      acknowledged = state.progress();
-      confirmed = state.progress();
+
       listener.onDiscarded(discard.row, discard.reason);
       discard = null;
     }
@@ -539,13 +491,13 @@ public final class OutboxRelay {
   }
 
   private @Nullable Task pollReadTask() {
-    long firstPosition = loadedPosition + 1;
+    long firstPosition = window.getLoadedPosition() + 1;
     long assignedPosition = state.getAssignedPosition();
     if (!active
         || stopping
         || discard != null
         || firstPosition > assignedPosition
-        || loadedBytes >= MAX_LOADED_BYTES) {
+        || window.isFull()) {
       return null;
     }
     long expectedVersion = version;
@@ -554,62 +506,17 @@ public final class OutboxRelay {
           List<Row> rows = store.readRows(firstPosition, assignedPosition, MAX_READ_BYTES);
           // After a restore, the positions can hold other messages.
           return store.readSnapshot().version() == expectedVersion
-              ? checkRows(rows, firstPosition)
+              ? OutboxWindow.selectConsecutiveRows(rows, firstPosition)
               : List.<Row>of();
         },
         rows -> {
           if (rows.isEmpty()) {
             deactivate();
           } else if (discard == null) {
-            rows.forEach(this::loadRow);
+            rows.forEach(row -> window.loadRow(row, state));
           }
         },
         error -> failTask(0, error));
-  }
-
-  /** Returns the rows up to the first missing one. */
-  private static List<Row> checkRows(List<Row> rows, long firstPosition) throws IOException {
-    int rowCount = 0;
-    for (long position = firstPosition;
-        rowCount < rows.size() && rows.get(rowCount).position() <= position;
-        rowCount++) {
-      position = rows.get(rowCount).getLastPosition() + 1;
-    }
-    if (rowCount == 0) {
-      throw new IOException("the outbox is damaged: message " + firstPosition + " is missing");
-    }
-    return rows.subList(0, rowCount);
-  }
-
-  private void loadRow(Row row) {
-    if (row.position() <= loadedPosition) {
-      splitRow(row).stream()
-          .filter(part -> part.position() > loadedPosition)
-          .forEach(this::loadRow);
-      return;
-    }
-    OutboxEntry entry = row.entry();
-    producerState.enqueueFixed(
-        entry.count(),
-        entry.block().size(),
-        state.getDependency(row.position()),
-        entry.token().join(state.producer().replacedToken()),
-        entry);
-    loadedRows.add(row);
-    loadedPosition = row.getLastPosition();
-    loadedBytes += computeMemoryBytes(row);
-  }
-
-  private static List<Row> splitRow(Row row) {
-    List<Row> parts = new ArrayList<>();
-    row.entry()
-        .splitMessages()
-        .forEach(part -> parts.add(new Row(row.position() + parts.size(), part)));
-    return parts;
-  }
-
-  private static long computeMemoryBytes(Row row) {
-    return row.entry().block().size() + RUN_OVERHEAD_BYTES;
   }
 
   private Task createContextTask() {
@@ -663,66 +570,6 @@ public final class OutboxRelay {
     if (!submissions.isEmpty()) {
       submissions.clear();
       listener.onAppendFailed(uncertainCount, error);
-    }
-  }
-
-  private final class OutcomeListener implements ProducerState.Listener<OutboxEntry> {
-    @Override
-    public void onStored(ProducerState.Run<OutboxEntry> run, ServerFrame.Stored stored) {
-      Row row = loadedRows.remove();
-      loadedBytes -= computeMemoryBytes(row);
-      Frontier token =
-          stored
-              .dependencies()
-              .advance(stored.stream(), stored.streamSequence() + stored.count() - 1);
-      Progress progress =
-          new Progress(
-              row.getLastPosition(),
-              token,
-              // A later copy also follows other apps' values, which the next id must not replace.
-              row.entry().hasRetained()
-                  ? FirstCopy.selectToken(firstCopies, run.getLastSequence(), token)
-                  : acknowledged.retainedToken());
-      acknowledged = progress;
-      long activation = activationCount;
-      listener.onStored(
-          row,
-          stored,
-          firstCopies,
-          () -> confirmed = activation == activationCount ? progress : confirmed);
-    }
-
-    @Override
-    public void onRefused(ProducerState.Run<OutboxEntry> run, ProducerState.Refusal refusal) {
-      throw new IllegalStateException("a fixed run was refused as " + refusal.reason());
-    }
-
-    @Override
-    public List<OutboxEntry> splitMessages(OutboxEntry entry) {
-      List<Row> rows = new ArrayList<>();
-      List<Row> parts = List.of();
-      for (Row row : loadedRows) {
-        if (row.entry().equals(entry)) {
-          parts = splitRow(row);
-          rows.addAll(parts);
-        } else {
-          rows.add(row);
-        }
-      }
-      loadedRows.clear();
-      loadedRows.addAll(rows);
-      loadedBytes = rows.stream().mapToLong(OutboxRelay::computeMemoryBytes).sum();
-      return parts.stream().map(Row::entry).toList();
-    }
-
-    @Override
-    public int getBlockBytes(OutboxEntry entry) {
-      return entry.block().size();
-    }
-
-    @Override
-    public List<Long> getRetainedSubjectHashes(OutboxEntry entry) {
-      return List.of();
     }
   }
 }

@@ -65,26 +65,50 @@ final class PublishSession implements Publisher.Listener {
   }
 
   void transmit(ProducerState.Transmission<List<SentMessage>> transmission) {
+    List<SentMessage> messages = transmission.run().messages();
+    MessageBlockBuilder builder = new MessageBlockBuilder();
+    messages.forEach(message -> message.appendTo(builder));
+    ByteBuffer bytes = ByteBuffer.allocate(builder.size());
+    builder.writeTo(bytes);
+    transmit(
+        transmission,
+        bytes.array(),
+        messages.stream().anyMatch(message -> message.retainedSubject != null));
+  }
+
+  /** Refuses a run as the server's validation does, before the node sees it. */
+  void refuse(ProducerState.Transmission<?> transmission, RefusalReason reason) {
+    sessionId = transmission.session();
+    sendToServer(() -> onRefused(transmission.run().firstSequence(), reason));
+  }
+
+  static ServerFrame.Stored createFrame(long session, Publisher.Stored stored) {
+    return new ServerFrame.Stored(
+        session,
+        stored.firstSequence(),
+        stored.count(),
+        stored.stream(),
+        stored.streamSequence(),
+        stored.dependencies(),
+        stored.storedOn(),
+        stored.held());
+  }
+
+  void transmit(ProducerState.Transmission<?> transmission, byte[] bytes, boolean hasRetained) {
     if (sessionId == 0) {
       unknownPast = transmission.unknownPast();
     }
     sessionId = transmission.session();
     predecessorInToken |= transmission.continuesProducer();
-    ProducerState.Run<List<SentMessage>> run = transmission.run();
-    MessageBlockBuilder builder = new MessageBlockBuilder();
-    run.messages().forEach(message -> message.appendTo(builder));
-    boolean hasRetained =
-        run.messages().stream().anyMatch(message -> message.retainedSubject != null);
+    ProducerState.Run<?> run = transmission.run();
     RetainedBlocks.Context retainedContext =
         RetainedBlocks.Context.createForResend(transmission.firstToken());
-    ByteBuffer bytes = ByteBuffer.allocate(builder.size());
-    builder.writeTo(bytes);
     sendToServer(
         () ->
             process
                 .getBuffers()
                 .lend(
-                    bytes.array(),
+                    bytes,
                     "a client",
                     block -> {
                       SharedBuffer accepted =

@@ -31,7 +31,9 @@ public final class RandomRun {
     /** See {@link RandomOperations}. */
     OPERATIONS,
     /** Work takes CPU time, and there are {@link OverloadFaults}. */
-    OVERLOAD
+    OVERLOAD,
+    /** See {@link OutboxWorkload}. */
+    OUTBOX
   }
 
   private final long seed;
@@ -48,7 +50,7 @@ public final class RandomRun {
     SplittableRandom random = new SplittableRandom(seed);
     this.seed = seed;
     this.mix = mix == Mix.BASIC && seed % OVERLOAD_SEED_INTERVAL == 0 ? Mix.OVERLOAD : mix;
-    this.settings = Settings.draw(random);
+    this.settings = drawSettings(random, mix == Mix.OUTBOX ? OutboxWorkload.MIN_SERVER_COUNT : 0);
     settings.changesRoster = mix == Mix.OPERATIONS;
     if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS || mix == Mix.WIPES) {
       settings.limitBudget(SMALL_BUDGET_BYTES);
@@ -114,7 +116,20 @@ public final class RandomRun {
             .collect(Collectors.joining());
   }
 
+  private static Settings drawSettings(SplittableRandom random, int minServerCount) {
+    while (true) {
+      Settings drawn = Settings.draw(random);
+      if (drawn.siteSizes.stream().mapToInt(Integer::intValue).sum() >= minServerCount) {
+        return drawn;
+      }
+    }
+  }
+
   private void runPhases() {
+    if (mix == Mix.OUTBOX) {
+      new OutboxWorkload(simulation).run();
+      return;
+    }
     Environment environment = simulation.getEnvironment();
     // Some runs have faults and traffic while the cluster is still forming.
     if (environment.drawChance(0.1)) {

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -152,6 +153,30 @@ final class RetainedOracle {
             .anyMatch(token -> model.computeClock(token).get(value.stream) >= value.streamSequence);
   }
 
+  /** Passes the state of a running server to {@code callback}, unless the server declines. */
+  static void requestValues(SimulatedServer server, Consumer<List<RetainedMessage>> callback) {
+    Objects.requireNonNull(server.getProcess())
+        .execute(
+            () ->
+                server
+                    .getNode()
+                    .getRetained()
+                    .requestSnapshot(
+                        snapshot ->
+                            Optional.ofNullable(snapshot)
+                                .map(RetainedOracle::listValues)
+                                .ifPresent(callback)));
+  }
+
+  private static List<RetainedMessage> listValues(RetainedSnapshot snapshot) {
+    List<RetainedMessage> values = new ArrayList<>();
+    StateScan scan = new StateScan(snapshot.state(), List.of(SubjectFilter.parse("#")));
+    while (!scan.isFinished()) {
+      scan.readSubjects(Long.MAX_VALUE).forEach(values::addAll);
+    }
+    return values;
+  }
+
   private void requestSnapshot(SimulatedServer server, Consumer<List<RetainedMessage>> callback) {
     ServerProcess process = server.getProcess();
     if (process != null) {
@@ -172,11 +197,7 @@ final class RetainedOracle {
       count("retained snapshots refused", 1);
       return;
     }
-    List<RetainedMessage> values = new ArrayList<>();
-    StateScan scan = new StateScan(snapshot.state(), List.of(SubjectFilter.parse("#")));
-    while (!scan.isFinished()) {
-      scan.readSubjects(Long.MAX_VALUE).forEach(values::addAll);
-    }
+    List<RetainedMessage> values = listValues(snapshot);
     Map<String, Set<MessageId>> actual = new TreeMap<>();
     values.forEach(
         value -> actual.computeIfAbsent(value.subject(), _ -> new HashSet<>()).add(value.id()));

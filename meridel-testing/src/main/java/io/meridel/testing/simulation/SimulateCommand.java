@@ -98,6 +98,12 @@ public final class SimulateCommand implements Callable<Integer> {
           "Charge CPU time and add slow CPUs, floods and crowds in every seed, not every fourth.")
   boolean overload;
 
+  @Option(
+      names = "--outbox",
+      description =
+          "Publish through outboxes that crash, move and are restored, with two servers absent.")
+  boolean outbox;
+
   @Option(names = "--retained", description = "Publish retained messages, and check the state.")
   boolean retained;
 
@@ -118,15 +124,17 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    if (Collections.frequency(List.of(diskFaults, fullLogs, wipes, operations, overload), true)
+    if (Collections.frequency(
+            List.of(diskFaults, fullLogs, wipes, operations, overload, outbox), true)
         > 1) {
       throw new ParameterException(
           spec.commandLine(),
-          "Give at most one of --disk-faults, --wipes, --full-logs, --operations and --overload.");
+          "Give at most one of --disk-faults, --wipes, --full-logs, --operations, --overload and --outbox.");
     }
-    if (retained && operations) {
+    if (retained && (operations || outbox)) {
       throw new ParameterException(
-          spec.commandLine(), "--retained excludes --operations, which declares messages lost.");
+          spec.commandLine(),
+          "--retained excludes --operations, which declares messages lost, and --outbox, which has its own retained messages.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -145,6 +153,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RandomRun.Mix selectMix() {
+    if (outbox) {
+      return RandomRun.Mix.OUTBOX;
+    }
     if (overload) {
       return RandomRun.Mix.OVERLOAD;
     }

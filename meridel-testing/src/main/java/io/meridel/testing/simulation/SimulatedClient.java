@@ -432,16 +432,7 @@ public final class SimulatedClient {
     trace(() -> "gets " + stored);
     progressMicros = environment.getNowMicros();
     consecutiveTimeoutCount = 0;
-    state.onStored(
-        new ServerFrame.Stored(
-            sessionId,
-            stored.firstSequence(),
-            stored.count(),
-            stored.stream(),
-            stored.streamSequence(),
-            stored.dependencies(),
-            stored.storedOn(),
-            stored.held()));
+    state.onStored(PublishSession.createFrame(sessionId, stored));
     transmitRuns();
   }
 
