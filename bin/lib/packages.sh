@@ -13,6 +13,7 @@ readonly TEST_PACKAGES=(
   "chromium:command -v chromium"
   "mosquitto:test -x /usr/sbin/mosquitto"
   "mosquitto-clients:command -v mosquitto_pub"
+  "postgresql:ls /usr/lib/postgresql/*/bin/initdb"
   "python3-paho-mqtt:/usr/bin/python3 -c 'import paho.mqtt.client'"
 )
 

@@ -233,7 +233,7 @@ final class OutboxBuffer {
   void reportOutcomes(Row row, IntFunction<PublishOutcome> outcomes) {
     Run run = appendedRuns.peek();
     if (run == null || run.position > row.position()) {
-      if (options.outboxListener != ClientOptions.DEFAULT_OUTBOX_LISTENER) {
+      if (!options.outboxListener.equals(ClientOptions.DEFAULT_OUTBOX_LISTENER)) {
         callbackExecutor.execute(() -> reportToListener(row, outcomes));
       }
       return;

@@ -4,7 +4,6 @@ import static io.meridel.testing.simulation.Environment.require;
 
 import io.meridel.client.protocol.OutboxEntry;
 import io.meridel.client.protocol.ProducerState;
-import io.meridel.wire.message.RetainedMessage;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.Header;
@@ -12,6 +11,7 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -148,14 +148,20 @@ final class OutboxOracle {
     return null;
   }
 
-  /** A delivered hold is in the state unless a release is delivered, and never after one that knew it. */
+  /**
+   * A delivered hold is in the state unless a release is delivered, and never after one that knew
+   * it.
+   */
   void checkRetainedState(OutboxReader reader, List<RetainedMessage> values) {
     List<String> subjects = values.stream().map(RetainedMessage::subject).toList();
     List<Message> delivered = messages.stream().filter(reader::hasDelivered).toList();
     for (Message hold : delivered) {
       if (hold.hold && !hold.repeatable) {
-        boolean released = delivered.stream().anyMatch(other -> hold.equals(other.releasedHold) && other.causes.contains(hold));
-boolean mayBeReleased = delivered.stream().anyMatch(other -> hold.equals(other.releasedHold));
+        boolean released =
+            delivered.stream()
+                .anyMatch(other -> hold.equals(other.releasedHold) && other.causes.contains(hold));
+        boolean mayBeReleased =
+            delivered.stream().anyMatch(other -> hold.equals(other.releasedHold));
         require(
             subjects.contains(hold.subject) ? !released : mayBeReleased,
             () -> "%s is %s at %s".formatted(hold, released ? "still retained" : "lost", reader));

@@ -5,9 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.client.protocol.OutboxEntry;
 import io.meridel.core.Publisher;
-import io.meridel.wire.message.RetainedMessage;
 import io.meridel.testing.simulation.OutboxOracle.Message;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -260,10 +260,10 @@ final class OutboxWorkload {
       message.forbidden = !message.isRetained() && random.nextInt(25) == 0;
       if (released != null) {
         environment.counters().increment("outbox releases");
-        }
-if (choice == 0 && released != null) {
-message.causes.add(released);
-}
+      }
+      if (choice == 0 && released != null) {
+        message.causes.add(released);
+      }
       if (received != null && relays.size() == 1) {
         relay.addServerCause(message, received.message());
       }

@@ -75,10 +75,10 @@ final class SimulatedOutboxStore implements OutboxStore {
             .findFirst()
             .ifPresent(message.causes::add);
         // A restore may have removed the hold since the app read it.
-if (message.releasedHold != null && messages.contains(message.releasedHold)) {
-message.causes.add(message.releasedHold);
-}
-message.committed = true;
+        if (message.releasedHold != null && messages.contains(message.releasedHold)) {
+          message.causes.add(message.releasedHold);
+        }
+        message.committed = true;
         messages.add(message);
       }
     }

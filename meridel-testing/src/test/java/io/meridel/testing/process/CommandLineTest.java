@@ -49,7 +49,7 @@ class CommandLineTest {
         startCommand("subscribe", "--server", servers, "--jsonl", "--count", lineCount);
 
     RunningCommand publisher =
-        startCommand("publish", "--server", servers, "--jsonl", "--timeout", "60s");
+        startCommand("publish", "--server", servers, "--jsonl", "--timeout", "60s", "--outbox", outputDirectory.resolve("lines.outbox"));
     writePhase(publisher, 0);
     waitUntil("the first messages are printed", () -> subscriber.countLines() >= LINES_PER_PHASE);
     writePhase(publisher, 1);
@@ -144,6 +144,43 @@ class CommandLineTest {
     assertThat(getFields(events, "payload")).containsExactly("two", "one", "", "", "");
     assertThat(getFields(startCommand("retained", "list", first, "--jsonl").finish(0), "payload"))
         .containsExactly("other", "");
+  }
+
+  @Test
+  void outboxResendsWhatAnEarlierRunLeftWithoutAnOutcome() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String server = "--server=" + cluster.describeServer("site1-1").client();
+    String outbox = "--outbox=" + outputDirectory.resolve("yard.outbox");
+    RunningCommand first = startCommand("publish", server, outbox, "--jsonl", "--timeout=5s");
+    writePhase(first, 0);
+    waitUntil("the first outcomes are printed", () -> first.countLines() == LINES_PER_PHASE);
+    RunningCommand concurrent = startCommand("publish", server, outbox, "line", "locked");
+    assertThat(concurrent.finish(1)).isEmpty();
+    assertThat(concurrent.errorFile()).content().contains("locked by another process");
+
+    cluster.pauseServers("site1");
+    writePhase(first, 1);
+    List<JsonNode> firstOutcomes = first.finish(1);
+    cluster.resumeServers("site1");
+    RunningCommand second = startCommand("publish", server, outbox, "--jsonl");
+    writePhase(second, 2);
+    List<JsonNode> secondOutcomes = second.finish(0);
+
+    assertThat(getFields(firstOutcomes, "status").subList(LINES_PER_PHASE, 2 * LINES_PER_PHASE))
+        .containsOnly("unknown");
+    List<String> resentFields = getFields(secondOutcomes, "resent");
+    assertThat(resentFields.subList(0, LINES_PER_PHASE)).containsOnly("true");
+    assertThat(resentFields.subList(LINES_PER_PHASE, resentFields.size())).containsOnly("");
+    List<JsonNode> messages =
+        startCommand("subscribe", server, "--jsonl", "--count", 3 * LINES_PER_PHASE).finish(0);
+    assertThat(getFields(messages, "payload"))
+        .isEqualTo(IntStream.range(0, 3 * LINES_PER_PHASE).mapToObj(String::valueOf).toList());
+    assertThat(getFields(messages, "id")).endsWith(getFields(secondOutcomes, "id").toArray(String[]::new));
+    assertThat(startCommand("publish", server, outbox).finish(0)).isEmpty();
+
+    RunningCommand named = startCommand("publish", server, "--producer=yard", "line", "named");
+    assertThat(named.finish(2)).isEmpty();
+    assertThat(named.errorFile()).content().contains("--producer was removed", "--outbox FILE");
   }
 
   private static void writePhase(RunningCommand publisher, int phase) throws IOException {

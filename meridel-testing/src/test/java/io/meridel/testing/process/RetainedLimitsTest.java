@@ -1,5 +1,9 @@
 package io.meridel.testing.process;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.meridel.client.FileOutbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.MeridelClient;
@@ -22,6 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** A retained state at its quota, and reads that exceed what a connection may have unsent. */
 class RetainedLimitsTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
+@TempDir Path directory;
 
   @Test
   void quotaFollowsTheBudget() throws IOException {
@@ -76,14 +81,34 @@ class RetainedLimitsTest {
     harness.start(
         ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "1GiB", "maxPayload", "8MiB")));
     MeridelClient reader = connectClient();
+    // An outbox learns the limits, and each clone of it enqueues a value that replaces no other.
+    drainOutbox("empty", null);
+    for (int index = 0; index < 6; index++) {
+      Files.copy(directory.resolve("empty"), directory.resolve("clone" + index));
+      drainOutbox("clone" + index, createValue("large", 7 << 20));
+    }
 
     assertThat(reader.publish(createValue("small", 600_000)).join())
         .isInstanceOf(PublishOutcome.Stored.class);
 
-    Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
+    assertThat(reader.getRetainedState("large").messages()).hasSize(6);
+
+Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Future<Integer> result : executor.invokeAll(Collections.nCopies(200, read))) {
         assertThat(result.get()).isOne();
+      }
+    }
+  }
+
+  private void drainOutbox(String file, OutgoingMessage message) throws Exception {
+    try (FileOutbox outbox = FileOutbox.open(directory.resolve(file))) {
+      if (message != null) {
+        outbox.enqueue(message);
+      }
+      try (MeridelClient client =
+          MeridelClient.connect(harness.createClientOptions("site1-1").setOutbox(outbox))) {
+        assertThat(client.awaitOutcomes(ProcessCluster.TIMEOUT)).isTrue();
       }
     }
   }

@@ -18,7 +18,7 @@ class RandomRunTest {
     List<Counters> results =
         LongStream.rangeClosed(1, QUICK_SEED_COUNT)
             .parallel()
-            .mapToObj(RandomRunTest::runPassingSeed)
+            .mapToObj(seed -> runPassingSeed(seed, RandomRun.Mix.BASIC))
             .toList();
     results.forEach(totals::addAll);
     assertThat(
@@ -40,6 +40,27 @@ class RandomRunTest {
     assertThat(totals.get("message copies encoded")).isGreaterThan(totals.get("messages stored"));
   }
 
+  @Test
+  void outboxSeedsPassAndCoverTheRelay() {
+    Counters totals = new Counters();
+    LongStream.rangeClosed(1, 12)
+        .parallel()
+        .mapToObj(seed -> runPassingSeed(seed, RandomRun.Mix.OUTBOX))
+        .toList()
+        .forEach(totals::addAll);
+    assertThat(
+            List.of(
+                "outbox clones",
+                "outbox restores",
+                "outbox repetitions",
+                "outbox crashes",
+                "outbox discards",
+                "outbox relays replaced",
+                "outbox store errors",
+                "outbox messages stored as held"))
+        .allMatch(name -> totals.get(name) > 0);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void sameSeedGivesSameRun(long seed) {
@@ -48,8 +69,8 @@ class RandomRunTest {
         .isNotEqualTo(computeFingerprint(seed + 1));
   }
 
-  private static Counters runPassingSeed(long seed) {
-    RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF);
+  private static Counters runPassingSeed(long seed, RandomRun.Mix mix) {
+RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, mix);
     assertThat(run.execute()).as(run.getReplayCommand()).isNull();
     return run.getSimulation().getCounters();
   }
