@@ -1,125 +1,115 @@
 package io.meridel.examples;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.meridel.client.ClientOptions;
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.RetainedState;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.client.ClusterTrust;
-import io.meridel.wire.client.ErrorCode;
-import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
- * Follows the holds on tracks, and reports when two trains hold one track. A hold is a retained
- * message on {@code tracks/TRACK/holds/TRAIN}, and its release is that subject's deletion. Each
- * train has its own subject, so that neither a hold nor a release replaces the hold of another
- * train.
- *
- * <p>Causal order guarantees that a release arrives after its hold. It is not a lock: each side of
- * a split can grant the same track, and the tokens of such holds compare as concurrent.
+ * Publishes the input lines {@code hold TRACK TRAIN} and {@code release TRACK TRAIN} through an
+ * outbox, and reports when two trains hold one track. A hold is a retained message on {@code
+ * tracks/TRACK/holds/TRAIN}, and its release deletes that subject.
  */
 public final class TrackAuthority implements SubscriptionListener {
   private static final String FILTER = "tracks/+/holds/+";
-  private static final int MAX_UNCOMMITTED_MESSAGES = 1_000;
 
   private final MeridelClient client;
-  private final AuthorityState state;
   private final CompletableFuture<MeridelException> failure = new CompletableFuture<>();
-  private int uncommittedCount;
+  private final Map<String, Map<String, Message>> holdsByTrack = new HashMap<>();
+  private final Set<String> uncheckedFilters = new HashSet<>();
+  private final Set<Set<Object>> reportedIds = new HashSet<>();
 
-  /** The ids of the messages in the retained state that was read last, and its cursor. */
-  private Set<String> retainedIds = Set.of();
-
-  private Optional<Token> retainedCursor = Optional.empty();
-
-  /**
-   * Holds that this state lacks, although no message so far follows them. They last until one does,
-   * or until the subscription has reached the state.
-   */
-  private final List<Hold> sparedHolds = new ArrayList<>();
-
-  private record Hold(String track, String train, Token token) {}
-
-  private TrackAuthority(MeridelClient client, AuthorityState state) {
+  private TrackAuthority(MeridelClient client) {
     this.client = client;
-    this.state = state;
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length != 2) {
-      System.err.println("usage: TrackAuthority HOST:PORT[,HOST:PORT...] STATE_FILE");
+      System.err.println("usage: TrackAuthority HOST:PORT[,HOST:PORT...] OUTBOX_FILE");
       System.exit(2);
     }
-    AuthorityState state = AuthorityState.read(Path.of(arguments[1]));
-    try (MeridelClient client = MeridelClient.connect(createClientOptions(arguments[0]))) {
-      MeridelException failure;
-      do {
-        failure = new TrackAuthority(client, state).followHolds();
-        // The log no longer has all messages after the cursor, so the retained state replaces them.
-        state.clearCursor();
-      } while (failure.getCode() == ErrorCode.CURSOR_TRIMMED);
-      throw failure;
+    FileOutbox outbox = FileOutbox.open(Path.of(arguments[1]));
+    ClientOptions options = new ClientOptions(arguments[0]).setOutbox(outbox);
+    String caFile = System.getenv("MERIDEL_CA_FILE");
+    if (caFile != null) {
+      options
+          .setSslContext(ClusterTrust.parse(Files.readString(Path.of(caFile))).createSslContext())
+          .setCredentials(System.getenv("MERIDEL_USER"), System.getenv("MERIDEL_PASSWORD"));
+    }
+    MeridelClient client = MeridelClient.connect(options);
+    new Thread(() -> enqueueCommands(outbox)).start();
+    // Each subscription starts from the retained state, so it needs no stored cursor.
+    for (; ; Thread.sleep(1000)) {
+      TrackAuthority authority = new TrackAuthority(client);
+      try {
+        client.subscribe(new SubscriptionOptions().addFilter(FILTER).startAtState(), authority);
+        throw authority.failure.join();
+      } catch (MeridelException e) {
+        System.err.println("subscribing again: " + e.getMessage());
+      }
     }
   }
 
-  /** Starts after the stored cursor, or without one from the retained state. Returns the error. */
-  private MeridelException followHolds() {
-    SubscriptionOptions options = new SubscriptionOptions().addFilter(FILTER);
-    state.getCursor().ifPresentOrElse(options::startAfter, options::startAtState);
-    try {
-      client.subscribe(options, this);
-      return failure.join();
-    } catch (MeridelException e) {
-      return e;
+  /** A command that is confirmed survives a crash, also with no server in reach. */
+  private static void enqueueCommands(FileOutbox outbox) {
+    for (Scanner input = new Scanner(System.in, UTF_8); input.hasNextLine(); ) {
+      String line = input.nextLine().strip();
+      try {
+        if (!line.matches("(hold|release) +[^ /]+ +[^ /]+")) {
+          throw new IllegalArgumentException("expected hold|release TRACK TRAIN");
+        }
+        String[] words = line.split(" +", 3);
+        byte[] payload = (words[0].equals("hold") ? "granted" : "").getBytes(UTF_8);
+        outbox.enqueue(
+            OutgoingMessage.of("tracks/" + words[1] + "/holds/" + words[2], payload).withRetain());
+        System.out.println("ENQUEUED " + line);
+      } catch (IOException | IllegalArgumentException e) {
+        System.out.println("REJECTED " + line + ": " + e.getMessage());
+      }
     }
   }
 
   @Override
-  public void onState(RetainedState retained) {
-    state.clearHolds();
-    setRetainedState(retained);
-    retained.messages().forEach(this::applyMessage);
-    state.advanceCursor(retained.cursor());
-    commitState();
+  public void onState(RetainedState state) {
+    state.messages().forEach(hold -> applyMessage(holdsByTrack, hold));
+    System.out.println("READY with " + state.messages().size() + " holds");
   }
 
   @Override
   public void onMessage(Message message) {
-    if (!sparedHolds.isEmpty() && !covers(retainedCursor.orElseThrow(), message.getCursor())) {
-      sparedHolds.clear();
-    }
-    applyMessage(message);
-    state.countAppliedMessage();
-    state.advanceCursor(message.getCursor());
-    if (++uncommittedCount >= MAX_UNCOMMITTED_MESSAGES) {
-      commitState();
+    if (message.isRetained() && applyMessage(holdsByTrack, message)) {
+      uncheckedFilters.add(message.getSubject().replaceFirst("[^/]*$", "+"));
     }
   }
 
-  /** Keeps the stored cursor ahead of trimming while only other subjects have traffic. */
-  @Override
-  public void onProgress(Token cursor) {
-    state.advanceCursor(cursor);
-    commitState();
-  }
-
+  /** A release spares a renewal that it had not seen. Only the retained state shows that one. */
   @Override
   public void onDrained() {
-    if (uncommittedCount > 0) {
-      commitState();
+    if (!uncheckedFilters.isEmpty()) {
+      Set<String> filters = uncheckedFilters.size() > 50 ? Set.of(FILTER) : uncheckedFilters;
+      List<Message> holds = client.getRetainedState(filters.toArray(String[]::new)).messages();
+      Map<String, Map<String, Message>> current = new HashMap<>();
+      holds.forEach(hold -> applyMessage(current, hold));
+      uncheckedFilters.clear();
     }
   }
 
@@ -128,106 +118,26 @@ public final class TrackAuthority implements SubscriptionListener {
     failure.complete(error);
   }
 
-  /** A secured cluster needs MERIDEL_CA_FILE, MERIDEL_USER and MERIDEL_PASSWORD. */
-  private static ClientOptions createClientOptions(String servers) throws IOException {
-    ClientOptions options = new ClientOptions(servers);
-    Map<String, String> environment = System.getenv();
-    String caFile = environment.get("MERIDEL_CA_FILE");
-    if (caFile == null) {
-      return options;
-    }
-    return options
-        .setSslContext(ClusterTrust.parse(Files.readString(Path.of(caFile))).createSslContext())
-        .setCredentials(
-            environment.getOrDefault("MERIDEL_USER", ""),
-            environment.getOrDefault("MERIDEL_PASSWORD", ""));
-  }
-
-  private void applyMessage(Message message) {
+  /** Returns whether {@code message} is a hold. Causal order is no lock: any two holds conflict. */
+  private boolean applyMessage(Map<String, Map<String, Message>> tracks, Message message) {
     String[] levels = message.getSubject().split("/", -1);
-    String track = levels[1];
-    String train = levels[3];
-    if (!message.isRetained()) {
-      System.err.println("ignoring " + message.getSubject() + ", which is not retained");
-      return;
+    Map<String, Message> holds = tracks.computeIfAbsent(levels[1], track -> new HashMap<>());
+    holds.remove(levels[3]);
+    if (message.getPayload().length == 0) {
+      return false;
     }
-    if (state.getHolds(track).containsKey(train)) {
-      state
-          .removeHolds(track, train, readRetainedIds(message))
-          .forEach(token -> sparedHolds.add(new Hold(track, train, token)));
-    }
-    sparedHolds.removeIf(
-        hold ->
-            hold.track().equals(track)
-                && hold.train().equals(train)
-                && covers(message.getToken(), hold.token()));
-    if (message.getPayload().length > 0) {
-      reportConflicts(track, train, message.getToken());
-      state.addHold(track, train, message.getId(), message.getToken());
-    }
-  }
-
-  /**
-   * A message does not say which holds it replaces: a release spares a renewal that its publisher
-   * had not seen. So those holds stay that a state from after {@code message} still has.
-   */
-  private Set<String> readRetainedIds(Message message) {
-    while (!message.isFromState()
-        && retainedCursor.filter(cursor -> covers(cursor, message.getCursor())).isEmpty()) {
-      try {
-        setRetainedState(client.getRetainedState(FILTER));
-      } catch (MeridelException e) {
-        if (e.getCode() != ErrorCode.UNAVAILABLE) {
-          throw e;
-        }
-        System.err.println("waiting for the retained state: " + e.getMessage());
-      }
-    }
-    return retainedIds;
-  }
-
-  private void setRetainedState(RetainedState retained) {
-    retainedIds =
-        retained.messages().stream()
-            .map(message -> message.getId().toString())
-            .collect(Collectors.toSet());
-    retainedCursor = Optional.of(retained.cursor());
-  }
-
-  private boolean covers(Token later, Token earlier) {
-    CausalOrder order = client.compareTokens(earlier, later).join();
-    return order == CausalOrder.BEFORE || order == CausalOrder.EQUAL;
-  }
-
-  /** Spared holds are only in memory, so a restart must read their messages again. */
-  private void commitState() {
-    if (!sparedHolds.isEmpty()
-        && !covers(state.getCursor().orElseThrow(), retainedCursor.orElseThrow())) {
-      return;
-    }
-    sparedHolds.clear();
-    state.commit();
-    uncommittedCount = 0;
-  }
-
-  /** The report precedes the commit, so a crash can repeat it but never lose it. */
-  private void reportConflicts(String track, String train, Token token) {
-    Map<String, Token> otherHolds = state.getHolds(track);
-    sparedHolds.stream()
-        .filter(hold -> hold.track().equals(track))
-        .forEach(hold -> otherHolds.putIfAbsent(hold.train(), hold.token()));
-    otherHolds.remove(train);
-    otherHolds.forEach(
-        (otherTrain, otherToken) -> {
-          CausalOrder order = client.compareTokens(otherToken, token).join();
-          System.out.printf(
-              "CONFLICT on track %s: %s and %s hold it %s%n",
-              track,
-              otherTrain,
-              train,
-              order == CausalOrder.CONCURRENT
-                  ? "concurrently"
-                  : "one after the other, with no release");
+    holds.forEach(
+        (train, other) -> {
+          if (reportedIds.add(Set.of(other.getId(), message.getId()))) {
+            CausalOrder order = client.compareTokens(other.getToken(), message.getToken()).join();
+            String timing =
+                order == CausalOrder.CONCURRENT ? "concurrently" : "one after the other";
+            System.out.printf(
+                "CONFLICT on track %s: %s and %s hold it %s%n",
+                levels[1], train, levels[3], timing);
+          }
         });
+    holds.put(levels[3], message);
+    return true;
   }
 }

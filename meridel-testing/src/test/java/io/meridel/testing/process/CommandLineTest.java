@@ -49,7 +49,15 @@ class CommandLineTest {
         startCommand("subscribe", "--server", servers, "--jsonl", "--count", lineCount);
 
     RunningCommand publisher =
-        startCommand("publish", "--server", servers, "--jsonl", "--timeout", "60s", "--outbox", outputDirectory.resolve("lines.outbox"));
+        startCommand(
+            "publish",
+            "--server",
+            servers,
+            "--jsonl",
+            "--timeout",
+            "60s",
+            "--outbox",
+            outputDirectory.resolve("lines.outbox"));
     writePhase(publisher, 0);
     waitUntil("the first messages are printed", () -> subscriber.countLines() >= LINES_PER_PHASE);
     writePhase(publisher, 1);
@@ -175,7 +183,8 @@ class CommandLineTest {
         startCommand("subscribe", server, "--jsonl", "--count", 3 * LINES_PER_PHASE).finish(0);
     assertThat(getFields(messages, "payload"))
         .isEqualTo(IntStream.range(0, 3 * LINES_PER_PHASE).mapToObj(String::valueOf).toList());
-    assertThat(getFields(messages, "id")).endsWith(getFields(secondOutcomes, "id").toArray(String[]::new));
+    assertThat(getFields(messages, "id"))
+        .endsWith(getFields(secondOutcomes, "id").toArray(String[]::new));
     assertThat(startCommand("publish", server, outbox).finish(0)).isEmpty();
 
     RunningCommand named = startCommand("publish", server, "--producer=yard", "line", "named");

@@ -42,7 +42,7 @@ class JdbcOutboxTest {
       }
       checkLostConnection(postgres.getUrl(), "lost");
     }
-    checkLockedDatabase(sqlite + "&busy_timeout=100", "locked");
+    checkLockedDatabase(sqlite, "locked");
   }
 
   private void checkTransactions(String url, String name) throws Exception {
@@ -76,7 +76,12 @@ class JdbcOutboxTest {
       }
     }
     assertPayloads(
-        payloads, "auto-commit, with no client", "hold", "release", "after the commit", "published");
+        payloads,
+        "auto-commit, with no client",
+        "hold",
+        "release",
+        "after the commit",
+        "published");
     assertThat(queryRows(url, "SELECT count(*) FROM " + name + "_entries")).containsExactly("0");
   }
 
@@ -112,7 +117,11 @@ class JdbcOutboxTest {
         assertPayloads(payloads, "first");
         queryRows(
             url,
-            "INSERT INTO " + entries + " SELECT * FROM " + name + "_backup WHERE last_position = 2");
+            "INSERT INTO "
+                + entries
+                + " SELECT * FROM "
+                + name
+                + "_backup WHERE last_position = 2");
         assertThat(client.awaitOutcomes(TIMEOUT)).isTrue();
       }
     }
@@ -140,7 +149,7 @@ class JdbcOutboxTest {
     List<String> payloads = harness.collectPayloads("site1-2", name);
     try (JdbcOutbox outbox = openOutbox(url, name);
         MeridelClient client = connectClient(outbox)) {
-      try (Connection locking = OutboxApp.createDataSource(url + "0000").getConnection()) {
+      try (Connection locking = OutboxApp.createDataSource(url).getConnection()) {
         locking.setAutoCommit(false);
         assertThat(client.publish(createMessage(name, "refused")).join().toString())
             .contains("Refused", "outbox_error", "locked");
@@ -157,7 +166,8 @@ class JdbcOutboxTest {
   }
 
   private void waitForError(String text) {
-    waitUntil("an error says: " + text, () -> errors.stream().anyMatch(each -> each.contains(text)));
+    waitUntil(
+        "an error says: " + text, () -> errors.stream().anyMatch(each -> each.contains(text)));
     errors.clear();
   }
 

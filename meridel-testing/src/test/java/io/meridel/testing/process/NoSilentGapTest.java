@@ -6,16 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
+import io.meridel.client.Message;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
+import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
-import io.meridel.devcluster.JavaCommands;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
-import io.meridel.examples.AuthorityState;
-import io.meridel.examples.TrackAuthority;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
@@ -26,7 +26,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,8 +55,22 @@ class NoSilentGapTest {
   void trimmingKeepsWhatDurableSubscriptionsMatchAndReportsEveryGap() throws Exception {
     startCluster(3);
     MeridelClient client = connect("site1-1");
-    Process example = startExample();
-    waitUntil("the example has subscribed", () -> readExampleState().getCursor().isPresent());
+    AtomicReference<Token> storedCursor = new AtomicReference<>();
+    ClientSubscription progressing =
+        connect("site1-2")
+            .subscribe(
+                new SubscriptionOptions().addFilter("tracks/#"),
+                new SubscriptionListener() {
+                  @Override
+                  public void onMessage(Message message) {
+                    storedCursor.set(message.getCursor());
+                  }
+
+                  @Override
+                  public void onProgress(Token cursor) {
+                    storedCursor.set(cursor);
+                  }
+                });
     publishHold(client, "tracks/7/holds/coal-12");
     RecordingSubscriber quiet = new RecordingSubscriber(client, createDurable("quiet", "tracks/#"));
     quiet.awaitEvents(1);
@@ -78,22 +94,23 @@ class NoSilentGapTest {
 
     Token end = publish(client, "other", "end");
     waitUntil(
-        "the example stores its progress",
+        "a filtered subscriber stores its progress",
         () ->
-            readExampleState()
-                .getCursor()
+            Optional.ofNullable(storedCursor.get())
                 .map(cursor -> client.compareTokens(end, cursor).join())
                 .filter(order -> order == CausalOrder.BEFORE || order == CausalOrder.EQUAL)
                 .isPresent());
-    example.destroyForcibly().waitFor();
+    progressing.close();
     quiet.close();
     operator.restart("site1-1");
-    // A start from the retained state would not count this message, so the cursor must be valid.
+
     publishHold(connect("site1-2"), "tracks/8/holds/coal-12");
-    startExample();
-    waitUntil(
-        "the restarted example applies the second hold",
-        () -> readExampleState().getAppliedCount() == 2);
+    try (RecordingSubscriber resumed =
+        new RecordingSubscriber(
+            connect("site1-2"),
+            new SubscriptionOptions().addFilter("tracks/#").startAfter(storedCursor.get()))) {
+      assertThat(resumed.awaitEvents(1)).containsExactly("coal-12");
+    }
 
     try (RecordingSubscriber absent =
         new RecordingSubscriber(client, createDurable("absent", "public/#"))) {
@@ -291,18 +308,6 @@ class NoSilentGapTest {
     return Operator.parseLines(operator.run(server, "subscriptions list --json"))
         .getFirst()
         .path("subscriptions");
-  }
-
-  private AuthorityState readExampleState() {
-    return AuthorityState.read(directory.resolve("state"));
-  }
-
-  private Process startExample() throws IOException {
-    List<String> arguments =
-        List.of(cluster.describeServer("site1-2").client(), directory.resolve("state").toString());
-    return startProcess(
-        JavaCommands.createCommand(Commands.SHORT_RUN_JVM_OPTIONS, TrackAuthority.class, arguments),
-        directory.resolve("example.log"));
   }
 
   /** Returns both outputs. */

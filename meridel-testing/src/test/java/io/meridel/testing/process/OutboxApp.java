@@ -43,8 +43,10 @@ final class OutboxApp {
                 .setConnectTimeout(Duration.ofMillis(500))
                 .setOutbox(outbox));
     if (outbox instanceof JdbcOutbox jdbcOutbox) {
-      startWorker(name + "a", (worker, number) -> commitMessage(jdbcOutbox, arguments[1], worker, number));
-      startWorker(name + "b", (worker, number) -> commitMessage(jdbcOutbox, arguments[1], worker, number));
+      startWorker(
+          name + "a", (worker, number) -> commitMessage(jdbcOutbox, arguments[1], worker, number));
+      startWorker(
+          name + "b", (worker, number) -> commitMessage(jdbcOutbox, arguments[1], worker, number));
       return;
     }
     startWorker(
@@ -74,6 +76,9 @@ final class OutboxApp {
   static DataSource createDataSource(String url) {
     if (url.startsWith("jdbc:sqlite:")) {
       SQLiteDataSource source = new SQLiteDataSource();
+      // This data source's own default overrides the URL's.
+      source.setTransactionMode(
+          url.contains("transaction_mode=IMMEDIATE") ? "IMMEDIATE" : "DEFERRED");
       source.setUrl(url);
       return source;
     }
@@ -100,8 +105,6 @@ final class OutboxApp {
               }
             });
   }
-
-  
 
   /** The app's own table then has exactly the messages that must be delivered. */
   private static void commitMessage(JdbcOutbox outbox, String url, String worker, int number)

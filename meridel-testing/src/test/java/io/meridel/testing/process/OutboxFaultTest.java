@@ -26,10 +26,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -212,7 +212,9 @@ class OutboxFaultTest {
         assertThat(worker).as("%s repeats %s", server, line).startsWith("copied");
         continue;
       }
-      assertThat(line).as(server).isEqualTo(worker + " " + lastNumbers.merge(worker, 1, Integer::sum));
+      assertThat(line)
+          .as(server)
+          .isEqualTo(worker + " " + lastNumbers.merge(worker, 1, Integer::sum));
       assertThat(!worker.startsWith("jdbc") || committed.contains(line)).as(line).isTrue();
     }
     assertThat(

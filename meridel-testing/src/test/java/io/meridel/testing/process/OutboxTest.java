@@ -95,7 +95,8 @@ class OutboxTest {
 
   private void checkPublishedReleaseReplacesWhatItsServerHas() throws Exception {
     publishStored("site1-1", createValue("unseen", "hold"));
-    runSession("unseen", "site1-1", (_, client) -> client.publish(createValue("unseen", "")).join());
+    runSession(
+        "unseen", "site1-1", (_, client) -> client.publish(createValue("unseen", "")).join());
     assertThat(readValues("unseen")).isEmpty();
   }
 

@@ -1,17 +1,16 @@
 package io.meridel.testing.process;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import io.meridel.client.FileOutbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -22,11 +21,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A retained state at its quota, and reads that exceed what a connection may have unsent. */
 class RetainedLimitsTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
-@TempDir Path directory;
+  @TempDir Path directory;
 
   @Test
   void quotaFollowsTheBudget() throws IOException {
@@ -93,7 +93,7 @@ class RetainedLimitsTest {
 
     assertThat(reader.getRetainedState("large").messages()).hasSize(6);
 
-Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
+    Callable<Integer> read = () -> reader.getRetainedState("small").messages().size();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Future<Integer> result : executor.invokeAll(Collections.nCopies(200, read))) {
         assertThat(result.get()).isOne();

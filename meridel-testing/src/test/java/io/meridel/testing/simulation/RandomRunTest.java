@@ -70,7 +70,7 @@ class RandomRunTest {
   }
 
   private static Counters runPassingSeed(long seed, RandomRun.Mix mix) {
-RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, mix);
+    RandomRun run = new RandomRun(seed, Set.of(), Trace.Level.OFF, mix);
     assertThat(run.execute()).as(run.getReplayCommand()).isNull();
     return run.getSimulation().getCounters();
   }
