@@ -88,3 +88,32 @@ Further single runs on 19 cores, while other work used the rest:
 
 The last variant was dropped. Not built: delaying small writes by up to 30 ms, so that an acknowledgement and a delivery share a packet.
 It might save 18% of the machine's time, but would only add latency on a server that has its own cores.
+
+## Filtered subscribers in a merge
+
+The [railway's merge](merge-benchmark.md) spent 1.1 to 1.2 cores for each million msg/s on the one matcher thread, and 0.4 on waking the threads of client sockets. With 32 filters that each match
+1 message in 10,000, 17.5% of the batches have a match. `bin/benchmark replay --messages 5000000` isolates that path. Cells are the last three of 5 to 8 trials in one server, on 5 cores of a busy machine.
+
+| 32 subscribers | Million msg/s | Matcher, cores for a million | Decompression on other threads | Client sockets |
+|---|---|---|---|---|
+| 0.3.0's matcher | 1.13, 1.08, 1.03 | 1.13, 0.94, 0.94 | | 0.30 to 0.36 |
+| Levels hashed once, byte by byte; a pool; shared writes | 2.37, 2.67, 2.25 | 0.46, 0.27, 0.44 | 0.25 to 0.28 | 0.07 to 0.09 |
+| Levels found and hashed 8 bytes at a time | 2.38, 2.50, 2.54 | 0.39, 0.36, 0.36 | 0.23 to 0.27 | 0.07 to 0.09 |
+
+With 32 subscribers the 5 cores are nearly full. One subscriber went from 1.41, 1.46 and 1.66 million msg/s to 4.65, 4.73 and 5.01, of which the last 1.1 came with the 8-byte scan and with headers that stay encoded.
+The changes of the second row were made together. Their separate gains are from the profiles, in cores for a million msg/s:
+
+| Change | Before | After |
+|---|---|---|
+| The Bloom filter mixed each level three times through `SplittableRandom`. It now sets four bits of one word from the trie's hash. | 0.24 | 0.05 |
+| The subject became a string and substrings, and each level took three lookups in a `HashMap`. | 0.26 | 0.12 |
+| Decompression left the matcher, except when that has nothing else to do. It costs as much as before. | 0.24 on the matcher | 0.09 |
+| Matches in batches that are over 2 s old wait up to 20 ms to share a write. | 0.33 with the wake-ups | 0.09 |
+
+Not built:
+
+- **Reading only the subjects of a batch from disk.** The one checksum covers the whole body, so a damaged subject would silently drop a match. The read of whole batches is now half of a replay's cost.
+- **Stopping decompression at the last match.** A batch of 60 messages is one zstd block, which decodes whole.
+- **A cache of results by subject.** It would cost about as much as the trie, and fails on subjects that never repeat.
+
+Decompression is a floor of about 0.3 cores for a million msg/s in this scenario. Only smaller compression frames would lower it, at the price of the ratio.

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Builds the command lines of servers and proxies, sized for their share of this machine. */
 public final class JavaCommands {
   /** A name, because that class's module depends on this one. */
-  private static final String SERVER_MAIN_CLASS = "io.meridel.cli.Main";
+  static final String SERVER_MAIN_CLASS = "io.meridel.cli.Main";
 
   private static final long MIN_HEAP_MIB = 192;
   private static final long MAX_HEAP_MIB = 2_048;

@@ -179,6 +179,13 @@ public final class LocalCluster {
    * that are not ready yet, as they may be cut off from the peers that they must catch up with.
    */
   public List<String> startServers(String names) {
+    return startServers(names, JavaCommands.SERVER_MAIN_CLASS);
+  }
+
+  /**
+   * Like {@link #startServers(String)}, with {@code mainClass} in place of that of {@code meridel}.
+   */
+  public List<String> startServers(String names, String mainClass) {
     List<String> servers = new ArrayList<>(topology.resolveServers(names));
     synchronized (this) {
       directory.runLocked(
@@ -186,7 +193,7 @@ public final class LocalCluster {
             IntStream.range(0, proxies.size())
                 .forEach(index -> processes.requireRunning(formatProxyName(index)));
             servers.removeIf(processes::isRunning);
-            launchServers(servers);
+            launchServers(servers, mainClass);
           });
     }
     requireStatus(servers, "answering", status -> !status.isMissingNode());
@@ -328,7 +335,7 @@ public final class LocalCluster {
       new NetworkFaults(topology, spec.link()).write(directory.getFaultsFile());
       startProxies();
       List<String> servers = topology.getServers();
-      launchServers(servers);
+      launchServers(servers, JavaCommands.SERVER_MAIN_CLASS);
       requireStatus(servers, "ready", LocalCluster::isReady);
       waitForStatus(servers, SETTLE_TIMEOUT, LocalCluster::hasFinalView);
     } catch (RuntimeException e) {
@@ -357,10 +364,11 @@ public final class LocalCluster {
     }
   }
 
-  private void launchServers(List<String> servers) {
+  private void launchServers(List<String> servers, String mainClass) {
     for (String server : servers) {
-      processes.startProcess(
-          server, JavaCommands.createServerCommand(directory, spec, server), spec.environment());
+      List<String> command = JavaCommands.createServerCommand(directory, spec, server);
+      command.set(command.indexOf(JavaCommands.SERVER_MAIN_CLASS), mainClass);
+      processes.startProcess(server, command, spec.environment());
     }
     StateFiles.write(directory.getListingFile(), Map.of("servers", listServers()));
   }

@@ -1,6 +1,7 @@
 package io.meridel.server;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.log.Log;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
 import io.meridel.core.node.Node;
@@ -42,6 +43,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,9 +94,22 @@ public final class MeridelServer implements AutoCloseable {
   public static MeridelServer start(
       LocalConfig config, boolean bootstrap, Consumer<Throwable> failureHandler)
       throws IOException {
+    return start(config, bootstrap, failureHandler, (log, _) -> log);
+  }
+
+  /**
+   * Starts a server for a benchmark. {@code logDecorator} gets the log and the executor of the
+   * node's thread, and returns the log that the node uses.
+   */
+  public static MeridelServer start(
+      LocalConfig config,
+      boolean bootstrap,
+      Consumer<Throwable> failureHandler,
+      BiFunction<Log, Executor, Log> logDecorator)
+      throws IOException {
     MeridelServer server = new MeridelServer(config, failureHandler);
     try {
-      server.open(bootstrap, failureHandler);
+      server.open(bootstrap, failureHandler, logDecorator);
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -119,7 +135,11 @@ public final class MeridelServer implements AutoCloseable {
     }
   }
 
-  private void open(boolean bootstrap, Consumer<Throwable> failureHandler) throws IOException {
+  private void open(
+      boolean bootstrap,
+      Consumer<Throwable> failureHandler,
+      BiFunction<Log, Executor, Log> logDecorator)
+      throws IOException {
     ServerConfig addresses = config.server();
     config.checkDiskBytes();
     ReloadingAuthenticator users = openUsers();
@@ -189,7 +209,7 @@ public final class MeridelServer implements AutoCloseable {
           Node node =
               new ProtocolNode(
                   config.createNodeConfig(bootstrap),
-                  log,
+                  logDecorator.apply(log, loop::executeControl),
                   transport,
                   encoder,
                   random,

@@ -1,18 +1,27 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.loadgen.load.LoadPlan;
+import io.meridel.loadgen.workload.PayloadReader;
+import io.meridel.loadgen.workload.Workload;
+import io.meridel.server.net.NettyBuffer;
+import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
+import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.message.Compression;
 import io.meridel.wire.message.MessageId;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -28,6 +37,7 @@ final class Backlog {
 
   static final int MAX_STREAM_COUNT = 256;
 
+  private static final int MAX_SAMPLED_ROUNDS = 256;
   private static final long SEAL_INTERVAL_MILLIS = 40;
   private static final long BODY_OFFSET_PER_STREAM = 37;
 
@@ -38,6 +48,7 @@ final class Backlog {
     }
   }
 
+  private final Spec spec;
   private final BatchBodies bodies;
   private final List<LoadPlan.Server> servers;
   private final List<StreamOrigin> streams = new ArrayList<>();
@@ -50,13 +61,28 @@ final class Backlog {
   /** The low half of a producer's id is this plus the index of its stream. */
   private final long producerTag;
 
-  Backlog(
-      BatchBodies bodies,
-      List<LoadPlan.Server> servers,
+  /** All that a backlog depends on. Equal specs give the same bytes, in any process. */
+  record Spec(
+      Workload workload,
+      long seed,
+      Compression compression,
+      boolean hasEvenKeys,
       MergeScenario.BacklogShape shape,
-      RandomGenerator random) {
-    this.bodies = bodies;
-    this.servers = servers;
+      List<LoadPlan.Server> servers,
+      long endMillis) {}
+
+  Backlog(Spec spec) {
+    this.spec = spec;
+    MergeScenario.BacklogShape shape = spec.shape();
+    bodies =
+        new BatchBodies(
+            spec.workload(),
+            spec.seed(),
+            shape.batchBytes(),
+            spec.compression(),
+            spec.hasEvenKeys());
+    servers = spec.servers();
+    SplittableRandom random = new SplittableRandom(~spec.seed()).split();
     viewId = Ids.generate(random);
     producerTag = random.nextLong();
     roundCount =
@@ -66,7 +92,7 @@ final class Backlog {
                     shape.messageCount() / bodies.computeMeanMessageCount() / shape.streamCount());
     roundsPerChunk = Math.clamp(shape.custodyChunkBytes() / shape.batchBytes(), 1, roundCount);
     isOnlyAtCustodians = shape.custodyChunkBytes() > 0;
-    startMillis = System.currentTimeMillis() - roundCount * SEAL_INTERVAL_MILLIS;
+    startMillis = spec.endMillis() - roundCount * SEAL_INTERVAL_MILLIS;
     List<String> sites = servers.stream().map(LoadPlan.Server::site).distinct().toList();
     for (int index = 0; index < shape.streamCount(); index++) {
       String site = sites.get(index % sites.size());
@@ -84,6 +110,45 @@ final class Backlog {
                   .mapToObj(high -> new ProducerId(high, low))
                   .toList()));
     }
+  }
+
+  Spec getSpec() {
+    return spec;
+  }
+
+  PayloadReader createPayloadReader() {
+    return new PayloadReader(spec.workload(), spec.seed());
+  }
+
+  long getStreamId(int streamIndex) {
+    return streams.get(streamIndex).id();
+  }
+
+  /** Returns the round of the message at {@code messageIndex}, which must exist. */
+  int findRound(int streamIndex, long messageIndex) {
+    int round =
+        Math.clamp((long) (messageIndex / bodies.computeMeanMessageCount()), 0, roundCount - 1);
+    while (countMessagesBefore(streamIndex, round) > messageIndex) {
+      round--;
+    }
+    while (countMessagesBefore(streamIndex, round + 1) <= messageIndex) {
+      round++;
+    }
+    return round;
+  }
+
+  /** The caller releases the batch. */
+  Batch createBatch(int streamIndex, int round) {
+    BatchHeader header = createHeader(streamIndex, round);
+    ByteBuffer body = getBody(streamIndex, round);
+    byte[] encodedHeader = BatchHeader.CODEC.encode(header);
+    int bodyOffset = Batch.PREFIX_BYTES + encodedHeader.length;
+    int length = bodyOffset + body.remaining();
+    SharedBuffer bytes =
+        NettyBuffer.wrap(
+            PooledByteBufAllocator.DEFAULT.directBuffer(length, length).writerIndex(length));
+    Batch.writeEnvelope(bytes.getView().put(bodyOffset, body, 0, body.remaining()), encodedHeader);
+    return new Batch(header, bytes);
   }
 
   List<LoadPlan.Server> getServers() {
@@ -140,15 +205,35 @@ final class Backlog {
         || selectCustodians(streamIndex, round).contains(serverId);
   }
 
-  /** Estimates the bytes of the bodies that {@code serverId} has. */
+  /** Returns whether a batch is in the log of {@code serverId}, and not generated on demand. */
+  boolean isWrittenAt(long serverId, int streamIndex, int round) {
+    return (round == 0 || !spec.shape().isGenerated()) && isStoredAt(serverId, streamIndex, round);
+  }
+
+  /** Estimates the bytes of the bodies in the log of {@code serverId}. */
   long estimateStoredBytes(long serverId) {
     long batchCount = 0;
     for (int streamIndex = 0; streamIndex < streams.size(); streamIndex++) {
       for (int round = 0; round < roundCount; round++) {
-        batchCount += isStoredAt(serverId, streamIndex, round) ? 1 : 0;
+        batchCount += isWrittenAt(serverId, streamIndex, round) ? 1 : 0;
       }
     }
     return (long) (batchCount * bodies.computeMeanBodyBytes());
+  }
+
+  /** Estimates the bytes of a message in a log, with the headers of its batch and its record. */
+  double estimateMessageBytes() {
+    long byteCount = 0;
+    long messageCount = 0;
+    for (int round = 0; round < Math.min(roundCount, MAX_SAMPLED_ROUNDS); round++) {
+      for (int streamIndex = 0; streamIndex < streams.size(); streamIndex++) {
+        Batch batch = createBatch(streamIndex, round);
+        byteCount += new BatchLocation(0, 0, 0, 0, 0, batch.bytes().size(), false).getRecordBytes();
+        messageCount += batch.header().countMessages();
+        batch.bytes().release();
+      }
+    }
+    return (double) byteCount / messageCount;
   }
 
   /** Returns the delivery of a whole stream as one batch, which implies the same marks. */
@@ -196,12 +281,11 @@ final class Backlog {
             .mapToObj(index -> computeMessageId(streamIndex, index))
             .map(id -> new ProducerRun(id.producer(), id.sequence(), 1))
             .toList();
-    Frontier dependencies = Frontier.EMPTY;
+    Map<Long, Long> dependencies = new HashMap<>();
     for (int index = 0; round >= DEPENDENCY_LAG && index < streams.size(); index++) {
       if (index != streamIndex) {
-        dependencies =
-            dependencies.advance(
-                streams.get(index).id(), countMessagesBefore(index, round - DEPENDENCY_LAG + 1));
+        dependencies.put(
+            getStreamId(index), countMessagesBefore(index, round - DEPENDENCY_LAG + 1));
       }
     }
     return new BatchHeader(
@@ -215,7 +299,7 @@ final class Backlog {
             ? servers.stream().map(server -> Ids.hashName(server.id())).sorted().toList()
             : List.of(),
         startMillis + round * SEAL_INTERVAL_MILLIS,
-        dependencies,
+        Frontier.copyOf(dependencies),
         selectCustodians(streamIndex, round),
         firstIndex,
         runs,

@@ -36,10 +36,9 @@ final class BacklogChecker {
     long findMatchIndex(int streamIndex, long firstIndex);
   }
 
-  private BacklogChecker(
-      Backlog backlog, PayloadReader reader, Selection selection, long matchCount) {
+  private BacklogChecker(Backlog backlog, Selection selection, long matchCount) {
     this.backlog = backlog;
-    this.reader = reader;
+    reader = backlog.createPayloadReader();
     this.selection = selection;
     this.matchCount = matchCount;
     nextIndexes = new long[backlog.getStreamCount()];
@@ -50,24 +49,24 @@ final class BacklogChecker {
   }
 
   /** Creates the checker of a subscriber to everything. */
-  static BacklogChecker createForAll(Backlog backlog, PayloadReader reader) {
+  static BacklogChecker createForAll(Backlog backlog) {
     Selection selection =
         (streamIndex, index) -> index <= backlog.getEndIndex(streamIndex) ? index : Long.MAX_VALUE;
-    return new BacklogChecker(backlog, reader, selection, backlog.countMessages());
+    return new BacklogChecker(backlog, selection, backlog.countMessages());
   }
 
   /** Creates the checker of a subscriber to {@link BatchBodies#LIVE_FILTER}. */
-  static BacklogChecker createForEnds(Backlog backlog, PayloadReader reader) {
+  static BacklogChecker createForEnds(Backlog backlog) {
     Selection selection =
         (streamIndex, index) ->
             index <= backlog.getEndIndex(streamIndex)
                 ? backlog.getEndIndex(streamIndex)
                 : Long.MAX_VALUE;
-    return new BacklogChecker(backlog, reader, selection, backlog.getStreamCount());
+    return new BacklogChecker(backlog, selection, backlog.getStreamCount());
   }
 
   /** Creates the checker of a subscriber to {@link BatchBodies#formatFilter} of {@code key}. */
-  static BacklogChecker createForKey(Backlog backlog, PayloadReader reader, int key) {
+  static BacklogChecker createForKey(Backlog backlog, int key) {
     Selection selection = (streamIndex, index) -> backlog.findKeyIndex(streamIndex, index, key);
     long matchCount = 0;
     for (int streamIndex = 0; streamIndex < backlog.getStreamCount(); streamIndex++) {
@@ -77,7 +76,7 @@ final class BacklogChecker {
         matchCount++;
       }
     }
-    return new BacklogChecker(backlog, reader, selection, matchCount);
+    return new BacklogChecker(backlog, selection, matchCount);
   }
 
   /** Returns false if the message is not of this backlog. */

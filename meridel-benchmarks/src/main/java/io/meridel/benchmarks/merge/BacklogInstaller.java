@@ -1,6 +1,7 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.command.CommandException;
+import io.meridel.command.StateFiles;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.server.config.ClusterConfig;
@@ -11,6 +12,7 @@ import io.meridel.wire.Ids;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +30,10 @@ final class BacklogInstaller {
   private BacklogInstaller() {}
 
   /**
-   * Returns the stored bytes of a message. {@code settings} apply from the restart on. Without a
-   * {@code logBudget} among them, the budgets grow by twice the largest share of the backlog.
+   * {@code settings} apply from the restart on. Without a {@code logBudget} among them, the budgets
+   * grow by twice the largest share of the backlog.
    */
-  static double installBacklog(LocalCluster cluster, Backlog backlog, Map<String, Object> settings)
+  static void installBacklog(LocalCluster cluster, Backlog backlog, Map<String, Object> settings)
       throws InterruptedException, ExecutionException, IOException {
     List<String> ids = backlog.getServers().stream().map(LoadPlan.Server::id).toList();
     String names = String.join(",", ids);
@@ -47,21 +49,27 @@ final class BacklogInstaller {
     allSettings.putIfAbsent("logBudget", ((budgetBytes + 2 * shareBytes) >> 20) + "MiB");
     ClusterConfig config = overrideSettings(ClusterConfig.read(configFile), ids, allSettings);
     config.write(configFile);
-    List<Callable<Double>> writers =
-        ids.stream()
-            .<Callable<Double>>map(
-                id ->
-                    () ->
-                        BacklogWriter.appendBacklog(
-                            backlog, config.select(id, cluster.getDirectory().root())))
-            .toList();
-    double messageBytes = 0;
+    List<Callable<Void>> writers = new ArrayList<>();
+    for (String id : ids) {
+      writers.add(
+          () -> {
+            BacklogWriter.appendBacklog(backlog, config.select(id, cluster.getDirectory().root()));
+            return null;
+          });
+    }
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (Future<Double> result : threads.invokeAll(writers)) {
-        messageBytes += result.get() / ids.size();
+      for (Future<Void> result : threads.invokeAll(writers)) {
+        result.get();
       }
     }
-    cluster.startServers(names);
+    if (backlog.getSpec().shape().isGenerated()) {
+      for (String id : ids) {
+        StateFiles.write(GeneratingServer.getSpecFile(configFile, id), backlog.getSpec());
+      }
+      cluster.startServers(names, GeneratingServer.class.getName());
+    } else {
+      cluster.startServers(names);
+    }
     long messageCount = backlog.countMessages();
     List<String> lateServers =
         cluster.waitForStatus(
@@ -75,7 +83,6 @@ final class BacklogInstaller {
           lateServers + " did not deliver their own backlog within " + DELIVERY_TIMEOUT);
     }
     cluster.waitForView(names, DELIVERY_TIMEOUT);
-    return messageBytes;
   }
 
   private static ClusterConfig overrideSettings(

@@ -5,7 +5,6 @@ import io.meridel.loadgen.MeridelDriver;
 import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.ServerCounters;
-import io.meridel.loadgen.workload.PayloadReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +35,7 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
   }
 
   /** Opens the filtered subscriptions at the servers that lack {@code backlog}. */
-  void expectBacklog(Backlog backlog, Supplier<PayloadReader> readers) {
+  void expectBacklog(Backlog backlog) {
     SplittableRandom random = new SplittableRandom(plan.seed());
     int receiverCount = 0;
     for (int serverIndex = 0; serverIndex < plan.servers().size(); serverIndex++) {
@@ -45,12 +44,10 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
       }
       boolean isFull = receiverCount++ < shape.fullCount();
       BacklogChecker load =
-          isFull
-              ? BacklogChecker.createForAll(backlog, readers.get())
-              : BacklogChecker.createForEnds(backlog, readers.get());
+          isFull ? BacklogChecker.createForAll(backlog) : BacklogChecker.createForEnds(backlog);
       List<BacklogChecker> checkers = new ArrayList<>(List.of(load));
       for (int key : BatchBodies.drawKeys(shape.filteredCount(), random)) {
-        BacklogChecker checker = BacklogChecker.createForKey(backlog, readers.get(), key);
+        BacklogChecker checker = BacklogChecker.createForKey(backlog, key);
         checkers.add(checker);
         filteredSubscriptions.add(
             driver.subscribeWith(

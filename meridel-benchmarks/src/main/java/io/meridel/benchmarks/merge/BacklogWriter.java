@@ -9,13 +9,9 @@ import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.disk.FileDisk;
-import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
-import io.meridel.wire.SharedBuffer;
-import io.netty.buffer.PooledByteBufAllocator;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -34,8 +30,7 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
 
   private BacklogWriter() {}
 
-  /** Returns the appended bytes for each stored message. */
-  static double appendBacklog(Backlog backlog, LocalConfig config) throws InterruptedException {
+  static void appendBacklog(Backlog backlog, LocalConfig config) throws InterruptedException {
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     Consumer<Throwable> failureHandler =
         error ->
@@ -55,14 +50,12 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
       BacklogWriter writer = new BacklogWriter();
       log.recover(writer, writer);
       long serverId = Ids.hashName(config.server().id());
-      long messageCount = 0;
-      long startPosition = log.getAppendedPosition();
       for (int round = 0; round < backlog.getRoundCount(); round++) {
         for (int streamIndex = 0; streamIndex < backlog.getStreamCount(); streamIndex++) {
-          if (backlog.isStoredAt(serverId, streamIndex, round)) {
-            BatchHeader header = backlog.createHeader(streamIndex, round);
-            appendBatch(log, header, backlog.getBody(streamIndex, round));
-            messageCount += header.countMessages();
+          if (backlog.isWrittenAt(serverId, streamIndex, round)) {
+            Batch batch = backlog.createBatch(streamIndex, round);
+            log.appendBatch(batch);
+            batch.bytes().release();
           }
         }
         if (round + 1 == backlog.getRoundCount() && backlog.isOnlyAtCustodians()) {
@@ -79,7 +72,6 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
         }
       }
       log.close();
-      return (double) (log.getAppendedPosition() - startPosition) / messageCount;
     }
   }
 
@@ -95,18 +87,6 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
       log.appendJournal(
           JournalRecord.CODEC.encode(new JournalRecord(JournalPosition.INITIAL, event)));
     }
-  }
-
-  private static void appendBatch(Log log, BatchHeader header, ByteBuffer body) {
-    byte[] encodedHeader = BatchHeader.CODEC.encode(header);
-    int bodyOffset = Batch.PREFIX_BYTES + encodedHeader.length;
-    int length = bodyOffset + body.remaining();
-    SharedBuffer bytes =
-        NettyBuffer.wrap(
-            PooledByteBufAllocator.DEFAULT.directBuffer(length, length).writerIndex(length));
-    Batch.writeEnvelope(bytes.getView().put(bodyOffset, body, 0, body.remaining()), encodedHeader);
-    log.appendBatch(new Batch(header, bytes));
-    bytes.release();
   }
 
   @Override

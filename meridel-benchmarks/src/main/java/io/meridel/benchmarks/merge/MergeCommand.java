@@ -45,6 +45,7 @@ public final class MergeCommand implements Callable<Integer> {
   static final int RAILWAY_BATCH_KIB = 112;
 
   private static final int DRAIN_SECONDS = 60;
+  private static final int MAX_MESSAGES_PER_STREAM = 1_000_000_000;
   private static final int MAX_BATCH_KIB = 512;
 
   /** The values of {@code --railway} for the options that the command line does not set. */
@@ -83,6 +84,13 @@ public final class MergeCommand implements Callable<Integer> {
       description =
           "Give each part of this size of a stream to only two servers. Default: all have all.")
   ByteSize custodyChunk = new ByteSize(0);
+
+  @Option(
+      names = "--generate",
+      description =
+          "With --custody-chunk, the custodians generate each batch when it is fetched, so the"
+              + " backlog takes no space. The receivers are unchanged.")
+  boolean isGenerated;
 
   @Option(
       names = "--filtered-subscribers",
@@ -343,6 +351,14 @@ public final class MergeCommand implements Callable<Integer> {
           "--full-subscribers %d must not be negative, and --filtered-subscribers %d must be in 0..%d"
               .formatted(fullSubscriberCount, filteredSubscriberCount, BatchBodies.KEY_COUNT));
     }
+    if (isGenerated && (custodyChunk.bytes() == 0 || !oneWay)) {
+      throw new CommandException("--generate needs --custody-chunk and --one-way, as in --railway");
+    }
+    if (messagesPerSide / streamCount > MAX_MESSAGES_PER_STREAM) {
+      throw new CommandException(
+          "--messages %d must be at most %d for each of --streams %d"
+              .formatted(messagesPerSide, MAX_MESSAGES_PER_STREAM, streamCount));
+    }
     List<String> sites =
         IntStream.rangeClosed(1, siteCount).mapToObj(number -> "site" + number).toList();
     Map<String, String> unusedLinks = new HashMap<>(linkBandwidths);
@@ -371,7 +387,12 @@ public final class MergeCommand implements Callable<Integer> {
         sites.subList(0, firstCount),
         sites.subList(firstCount, siteCount),
         new MergeScenario.BacklogShape(
-            messagesPerSide, producerCount, streamCount, batchKib << 10, custodyChunk.bytes()),
+            messagesPerSide,
+            producerCount,
+            streamCount,
+            batchKib << 10,
+            custodyChunk.bytes(),
+            isGenerated),
         new MergeScenario.Subscribers(fullSubscriberCount, filteredSubscriberCount),
         oneWay,
         Map.copyOf(sourceSettings),

@@ -11,7 +11,6 @@ import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.LoadRun;
 import io.meridel.loadgen.load.RunClock;
-import io.meridel.loadgen.workload.PayloadReader;
 import io.meridel.server.config.Settings;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.message.Compression;
@@ -24,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -150,32 +148,31 @@ final class MergeRun {
   private MergeResult.BacklogSize installBacklogs()
       throws InterruptedException, ExecutionException, IOException {
     long startNanos = System.nanoTime();
-    long seed = ~plan.seed();
     String compression = Settings.DEFAULTS.override(cluster.getSpec().settings()).compression();
-    BatchBodies bodies =
-        new BatchBodies(
-            plan.workload(),
-            seed,
-            scenario.backlog().batchBytes(),
-            Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
-            scenario.subscribers().filteredCount() > 0);
-    SplittableRandom random = new SplittableRandom(seed);
     List<MergeResult.BacklogSize> sizes = new ArrayList<>();
     for (boolean isFirstSide : scenario.oneWay() ? List.of(true) : List.of(true, false)) {
       List<LoadPlan.Server> side =
           plan.servers().stream()
               .filter(server -> scenario.isOnFirstSide(server.site()) == isFirstSide)
               .toList();
-      Backlog backlog = new Backlog(bodies, side, scenario.backlog(), random);
-      double messageBytes =
-          BacklogInstaller.installBacklog(cluster, backlog, scenario.sourceSettings());
+      Backlog backlog =
+          new Backlog(
+              new Backlog.Spec(
+                  plan.workload(),
+                  ~plan.seed() - sizes.size(),
+                  Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
+                  scenario.subscribers().filteredCount() > 0,
+                  scenario.backlog(),
+                  side,
+                  System.currentTimeMillis()));
+      BacklogInstaller.installBacklog(cluster, backlog, scenario.sourceSettings());
       BatchHeader header = backlog.createHeader(0, 0);
       sizes.add(
           new MergeResult.BacklogSize(
               backlog.countMessages(),
-              messageBytes,
+              backlog.estimateMessageBytes(),
               (double) header.countMessages() / header.runs().size()));
-      subscribers.expectBacklog(backlog, () -> new PayloadReader(plan.workload(), seed));
+      subscribers.expectBacklog(backlog);
     }
     progress.printf(
         Locale.ROOT, "backlog built in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);

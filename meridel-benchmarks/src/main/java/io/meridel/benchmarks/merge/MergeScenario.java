@@ -70,13 +70,15 @@ record MergeScenario(
    *
    * @param custodyChunkBytes the part of a stream that only one pair of custodians has, or 0 if
    *     each server of the side has all batches
+   * @param isGenerated whether the custodians generate their batches on demand
    */
   record BacklogShape(
       long messageCount,
       int producerCount,
       int streamCount,
       int batchBytes,
-      long custodyChunkBytes) {}
+      long custodyChunkBytes,
+      boolean isGenerated) {}
 
   /**
    * The subscribers to a backlog.

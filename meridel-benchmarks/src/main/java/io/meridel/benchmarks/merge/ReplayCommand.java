@@ -10,7 +10,6 @@ import io.meridel.command.Polling;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.loadgen.MeridelDriver;
 import io.meridel.loadgen.load.Driver;
-import io.meridel.loadgen.workload.PayloadReader;
 import io.meridel.loadgen.workload.Workload;
 import io.meridel.wire.message.Compression;
 import java.io.IOException;
@@ -59,8 +58,7 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Replays, each with new filters. Default: ${DEFAULT-VALUE}.")
   int trialCount = 5;
 
-  private final long seed = new SplittableRandom().nextLong();
-  private final SplittableRandom random = new SplittableRandom(seed);
+  private final SplittableRandom random = new SplittableRandom();
 
   /** {@code scannedPerSecond} is the history divided by the time to the last match. */
   record Trial(double scannedPerSecond, CpuUsage server) {}
@@ -109,20 +107,25 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private Backlog createHistory(RunningCluster cluster) {
     int batchBytes = MergeCommand.RAILWAY_BATCH_KIB << 10;
-    return new Backlog(
-        new BatchBodies(WORKLOAD, seed, batchBytes, Compression.ZSTD, true),
-        cluster.listServers(),
+    MergeScenario.BacklogShape shape =
         new MergeScenario.BacklogShape(
-            messageCount, PRODUCER_COUNT, MergeCommand.RAILWAY_STREAM_COUNT, batchBytes, 0),
-        random);
+            messageCount, PRODUCER_COUNT, MergeCommand.RAILWAY_STREAM_COUNT, batchBytes, 0, false);
+    return new Backlog(
+        new Backlog.Spec(
+            WORKLOAD,
+            random.nextLong(),
+            Compression.ZSTD,
+            true,
+            shape,
+            cluster.listServers(),
+            System.currentTimeMillis()));
   }
 
   private Trial runTrial(MeridelDriver driver, Backlog history, String server, long pid)
       throws IOException {
     Map<Integer, BacklogChecker> checkers = new HashMap<>();
     for (int key : BatchBodies.drawKeys(subscriberCount, random)) {
-      checkers.put(
-          key, BacklogChecker.createForKey(history, new PayloadReader(WORKLOAD, seed), key));
+      checkers.put(key, BacklogChecker.createForKey(history, key));
     }
     ThreadCpuSample start = ThreadCpuSample.read(pid);
     List<Driver.Resource> subscriptions =

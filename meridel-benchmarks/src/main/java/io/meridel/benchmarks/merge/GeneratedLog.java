@@ -1,0 +1,167 @@
+package io.meridel.benchmarks.merge;
+
+import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.Log;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.wire.Batch;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a custodian's share of a {@link Backlog} to its log, without storing it. Worker threads
+ * generate each batch when it is read. The first batch of each stream is in the real log. The
+ * others are in no segment, so retention neither counts nor frees them.
+ */
+final class GeneratedLog implements InvocationHandler {
+  private static final int THREAD_COUNT = 4;
+  private static final long NO_SEGMENT = -1;
+
+  /** About the size of a header with 60 runs and 27 dependencies. */
+  private static final int HEADER_BYTES = 1600;
+
+  private final Log log;
+  private final Executor nodeThread;
+  private final Backlog backlog;
+  private final long serverId;
+  private final Map<Long, Integer> indexesByStream = new HashMap<>();
+  private final Executor workers =
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().name("generate-", 0).daemon().factory());
+
+  GeneratedLog(Log log, Executor nodeThread, Backlog backlog, long serverId) {
+    this.log = log;
+    this.nodeThread = nodeThread;
+    this.backlog = backlog;
+    this.serverId = serverId;
+    for (int index = 0; index < backlog.getStreamCount(); index++) {
+      indexesByStream.put(backlog.getStreamId(index), index);
+    }
+  }
+
+  Log createProxy() {
+    return (Log)
+        Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class}, this);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+    switch (method.getName()) {
+      case "findBatch" -> {
+        return findBatch((long) arguments[0], (long) arguments[1]);
+      }
+      case "forEachBatch" ->
+          forEachBatch((StreamRange) arguments[0], (Consumer<BatchLocation>) arguments[1]);
+      case "readBatch" ->
+          readBatch((BatchLocation) arguments[0], (Consumer<@Nullable Batch>) arguments[1]);
+      case "readBatches" ->
+          readBatches(
+              (StreamRange) arguments[0], (int) arguments[1], (Consumer<List<Batch>>) arguments[2]);
+      default -> {
+        try {
+          return method.invoke(log, arguments);
+        } catch (InvocationTargetException e) {
+          throw Objects.requireNonNull(e.getCause());
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable BatchLocation findBatch(long stream, long sequence) {
+    BatchLocation generated = findGenerated(stream, sequence);
+    return generated != null ? generated : log.findBatch(stream, sequence);
+  }
+
+  private void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
+    log.forEachBatch(range, visitor);
+    Integer streamIndex = indexesByStream.get(range.stream());
+    if (streamIndex == null || range.firstSequence() > backlog.getEndIndex(streamIndex) + 1) {
+      return;
+    }
+    for (int round = backlog.findRound(streamIndex, Math.max(0, range.firstSequence() - 1));
+        round < backlog.getRoundCount()
+            && backlog.countMessagesBefore(streamIndex, round) < range.lastSequence();
+        round++) {
+      BatchLocation location = locateBatch(streamIndex, round);
+      if (location != null) {
+        visitor.accept(location);
+      }
+    }
+  }
+
+  private void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback) {
+    if (location.segment() == NO_SEGMENT) {
+      generateBatches(List.of(location), batches -> callback.accept(batches.getFirst()));
+    } else {
+      log.readBatch(location, callback);
+    }
+  }
+
+  private void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
+    List<BatchLocation> locations = new ArrayList<>();
+    long byteCount = 0;
+    for (BatchLocation next = findGenerated(range.stream(), range.firstSequence());
+        next != null && next.firstSequence() <= range.lastSequence();
+        next = findGenerated(range.stream(), next.lastSequence() + 1)) {
+      byteCount += next.length();
+      if (byteCount > maxBytes && !locations.isEmpty()) {
+        break;
+      }
+      locations.add(next);
+    }
+    if (locations.isEmpty()) {
+      log.readBatches(range, maxBytes, callback);
+    } else {
+      generateBatches(locations, callback);
+    }
+  }
+
+  private void generateBatches(List<BatchLocation> locations, Consumer<List<Batch>> callback) {
+    int streamIndex = Objects.requireNonNull(indexesByStream.get(locations.getFirst().stream()));
+    workers.execute(
+        () -> {
+          List<Batch> batches =
+              locations.stream()
+                  .map(location -> backlog.createBatch(streamIndex, (int) location.offset()))
+                  .toList();
+          nodeThread.execute(
+              () -> {
+                callback.accept(batches);
+                batches.forEach(batch -> batch.bytes().release());
+              });
+        });
+  }
+
+  private @Nullable BatchLocation findGenerated(long stream, long sequence) {
+    Integer streamIndex = indexesByStream.get(stream);
+    return streamIndex == null || sequence < 1 || sequence > backlog.getEndIndex(streamIndex) + 1
+        ? null
+        : locateBatch(streamIndex, backlog.findRound(streamIndex, sequence - 1));
+  }
+
+  /** The location's offset is the round. Returns null for a batch that is not generated here. */
+  private @Nullable BatchLocation locateBatch(int streamIndex, int round) {
+    return round == 0 || !backlog.isStoredAt(serverId, streamIndex, round)
+        ? null
+        : new BatchLocation(
+            backlog.getStreamId(streamIndex),
+            backlog.countMessagesBefore(streamIndex, round) + 1,
+            backlog.countMessagesBefore(streamIndex, round + 1),
+            NO_SEGMENT,
+            round,
+            backlog.getBody(streamIndex, round).remaining() + HEADER_BYTES,
+            true);
+  }
+}
