@@ -2,6 +2,7 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.FailbackTimer;
 import io.meridel.client.protocol.FailureDetector;
+import io.meridel.client.protocol.MoveCandidates;
 import io.meridel.client.protocol.ReconnectBudget;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.MalformedDataException;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a client connected to one of its servers. Its thread connects, and fails over when the
  * connection ends. It returns to the first server when that has recovered, so that clients stay
- * spread as they were configured.
+ * spread as they were configured, and leaves a server that advises it to.
  */
 final class ConnectionManager {
   /** The reason of a close after which the next connection goes to the same server. */
@@ -59,7 +60,7 @@ final class ConnectionManager {
   private final FailureDetector detector;
   private final FailbackTimer failbackTimer = new FailbackTimer(new SplittableRandom());
   private final List<ServerAddress> addresses;
-  private final FailbackProbe failbackProbe;
+  private final MoveProbe moveProbe;
   private final CompletableFuture<ServerFrame.Welcome> firstWelcome = new CompletableFuture<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
@@ -72,7 +73,10 @@ final class ConnectionManager {
   private long declinedCount;
 
   private volatile boolean atFirstServer;
-  private volatile boolean returning;
+  private MoveCandidates<ServerAddress> moveCandidates = new MoveCandidates<>(List.of());
+
+  /** The server of the next connection, if the client has closed the last one to move there. */
+  private volatile @Nullable ServerAddress moveTarget;
 
   ConnectionManager(ClientOptions options, RunSender<?> pipeline, ExchangeTable exchanges) {
 
@@ -85,7 +89,7 @@ final class ConnectionManager {
         options.servers.stream()
             .map(listed -> new ServerAddress(listed, InetAddress::getAllByName, lookupThreads))
             .toList();
-    this.failbackProbe = new FailbackProbe(options, addresses.get(0));
+    this.moveProbe = new MoveProbe(options);
     this.detector = new FailureDetector(options.failoverTimeout.toMillis(), options.servers.size());
   }
 
@@ -140,13 +144,9 @@ final class ConnectionManager {
       if (established && atFirstServer) {
         failbackTimer.advanceAtFirstServer(elapsedMillis);
       } else if (established && failbackTimer.advanceAtOtherServer(elapsedMillis)) {
-        Connection current = connection;
-        failbackProbe.startProbe(
-            createHello(),
-            getWelcome().server(),
-            exchanges::listResumeCursors,
-            () -> returnToFirstServer(current));
+        startMove(connection, addresses.get(0));
       }
+      moveCandidates.advanceTime(elapsedMillis);
       FailureDetector.Action action =
           established
               ? detector.advance(elapsedMillis, connection.pollReceivedInput(), stalled, active)
@@ -164,14 +164,29 @@ final class ConnectionManager {
 
   synchronized void close() {
     closed.countDown();
-    failbackProbe.cancelProbe();
+    moveProbe.cancelProbe();
     if (connection != null) {
       connection.close("the client was closed");
     }
   }
 
+  private synchronized void followMoveAdvice(Connection source) {
+    moveCandidates
+        .pollCandidate(moveProbe.isProbing())
+        .ifPresent(target -> startMove(source, target));
+  }
+
+  private void startMove(Connection current, ServerAddress target) {
+    moveProbe.startProbe(
+        target,
+        createHello(),
+        getWelcome().server(),
+        exchanges::listResumeCursors,
+        () -> completeMove(current, target));
+  }
+
   /** Prefers a moment without outstanding sends, which would be stored twice. */
-  private void returnToFirstServer(Connection current) {
+  private void completeMove(Connection current, ServerAddress target) {
     try {
       pipeline.awaitOutcomes(options.failoverTimeout);
     } catch (InterruptedException e) {
@@ -181,9 +196,11 @@ final class ConnectionManager {
     boolean repeatable = exchanges.isRepeatable();
     synchronized (this) {
       if (repeatable && current.equals(connection)) {
-        returning = true;
-        failbackTimer.recordReturn();
-        current.close("the client returns to its first server");
+        moveTarget = target;
+        if (target.equals(addresses.get(0))) {
+          failbackTimer.recordReturn();
+        }
+        current.close("the client moves to " + target);
       }
     }
   }
@@ -202,9 +219,9 @@ final class ConnectionManager {
     ReconnectBudget budget = new ReconnectBudget(serverCount);
     int shortConnectionCount = 0;
     long delayMillis = MIN_RECONNECT_MILLIS;
-    for (int index = 0; closed.getCount() > 0; index = returning ? 0 : (index + 1) % serverCount) {
-      returning = false;
+    for (int index = 0; closed.getCount() > 0; index = selectNextIndex(servers, index)) {
       atFirstServer = index == 0;
+      resetMoveCandidates(servers, servers.get(index));
       long startNanos = System.nanoTime();
       boolean accepted = runConnection(servers.get(index));
       while (lastErrors.remove(servers.get(index).toString(), PRODUCER_CHANGED)) {
@@ -226,6 +243,18 @@ final class ConnectionManager {
         delayMillis = Math.min(MAX_RECONNECT_MILLIS, 2 * delayMillis);
       }
     }
+  }
+
+  private int selectNextIndex(List<ServerAddress> servers, int index) {
+    ServerAddress target = moveTarget;
+    moveTarget = null;
+    return target == null ? (index + 1) % servers.size() : servers.indexOf(target);
+  }
+
+  private synchronized void resetMoveCandidates(
+      List<ServerAddress> servers, ServerAddress current) {
+    moveCandidates =
+        new MoveCandidates<>(servers.stream().filter(server -> !server.equals(current)).toList());
   }
 
   /** Only {@link #close} ends the connection thread, so an interrupt just shortens the wait. */
@@ -338,6 +367,11 @@ final class ConnectionManager {
       pipeline.onWaiting(waiting);
     } else if (frame instanceof ServerFrame.Refused refused) {
       pipeline.onRefused(refused);
+    } else if (frame instanceof ServerFrame.Waiting advice
+        && advice.id() == ClientProtocol.MOVE_ADVICE_ID) {
+      if (!exchanges.isMoveBlocked()) {
+        followMoveAdvice(source);
+      }
     } else if (frame instanceof ServerFrame.Reply reply) {
       exchanges.onReply(reply, buffer);
       String reason =

@@ -131,7 +131,8 @@ final class ExchangeTable {
     millisSinceRetry = 0;
   }
 
-  private boolean isMoveBlocked() {
+  /** Returns whether an exchange would lose its history by a move. */
+  synchronized boolean isMoveBlocked() {
     return !hasTrimmedCursor
         && exchanges.entrySet().stream()
             .anyMatch(

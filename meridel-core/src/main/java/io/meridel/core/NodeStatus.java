@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * counts are of application messages.
  *
  * @param laggingSubscriptionCount the subscriptions that are too far behind to pace a merge
+ * @param backlogWaitMillis for how long known backlog has waited since the start, by the reason
  * @param ready whether the server has caught up since its start
  * @param refusalReason the code with which sends are refused, or null
  * @param roles the roles of this server, such as {@code leader} and {@code sequencer}
@@ -22,6 +23,7 @@ public record NodeStatus(
     long heldCount,
     long stableCount,
     long laggingSubscriptionCount,
+    Map<String, Long> backlogWaitMillis,
     boolean ready,
     boolean acceptingSends,
     @Nullable String refusalReason,

@@ -66,6 +66,9 @@ public interface Subscription {
   /** Notes that the subscriber's events wait {@code lagMicros} in queues after they are polled. */
   void reportLag(long lagMicros);
 
+  /** Sets how many subscribers share the events, which weighs the lag in the pacing of merges. */
+  default void setSubscriberCount(int count) {}
+
   /** Lets the history floor pass this subscription although it reads, as spill files back it. */
   default void allowTrimming() {}
 

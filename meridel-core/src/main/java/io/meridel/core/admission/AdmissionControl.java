@@ -123,6 +123,7 @@ public final class AdmissionControl {
     boolean acknowledging = canAcknowledge.getAsBoolean();
     context.getLoad().setSequencingLagMicros(acknowledging ? LAG_PER_DELAY * sequencingMicros : 0);
     long delayMicros = acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
+    context.getLoad().setCongestionRatio((double) delayMicros / RateController.TARGET_DELAY_MICROS);
     controller.update(
         new RateController.Sample(
             delayMicros, computePropagationMicros(), computeUsedRate(), computeInitialRate()),

@@ -14,7 +14,9 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
+import io.meridel.wire.peer.GrantBasis;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +60,8 @@ public final class Deliverer {
   private final GapPredecessors gaps;
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
+  private final BacklogWaits waits = new BacklogWaits();
+  private final Set<StreamState> backlogStreams = new HashSet<>();
   private final StreamChanges changes;
   private int remainingBacklogRunCount;
   private boolean backlogDeferred;
@@ -218,12 +222,13 @@ public final class Deliverer {
    */
   public void runCycle() {
     remainingBacklogRunCount = MAX_BACKLOG_RUNS_PER_CYCLE;
-    backlogDeferred = false;
-    changes.drain(this::onStreamChanged);
     if (context.getAge(tickedAt) >= Links.TICK_INTERVAL) {
+      sampleWait(Math.min(context.getAge(tickedAt), Context.SECOND));
       tickedAt = context.getNow();
       scheduler.tick();
     }
+    backlogDeferred = false;
+    changes.drain(this::onStreamChanged);
     if (paused || waitingForSpace) {
       return;
     }
@@ -249,7 +254,40 @@ public final class Deliverer {
     }
   }
 
+  /** Returns for how many milliseconds in all backlog has waited, by the reason. */
+  public Map<String, Long> getBacklogWaitMillis() {
+    return waits.createStatus();
+  }
+
+  /** A tick begins with the block reasons that the previous cycle has left. */
+  private void sampleWait(long elapsedMicros) {
+    backlogStreams.removeIf(stream -> !hasBacklog(stream));
+    backlogStreams.stream()
+        .map(this::findWaitReason)
+        .min(Comparator.naturalOrder())
+        .ifPresent(reason -> waits.addWait(reason, elapsedMicros));
+  }
+
+  private boolean hasBacklog(StreamState stream) {
+    return stream.getKnown() > stream.getDelivered()
+        && !stream.isSideStream()
+        && !rule.isLive(stream);
+  }
+
+  private BacklogWaits.Reason findWaitReason(StreamState stream) {
+    if (backlogDeferred) {
+      return BacklogWaits.Reason.THREAD;
+    }
+    if (context.getLoad().getGrantBasis() == GrantBasis.BLOCKED) {
+      return BacklogWaits.Reason.SUBSCRIBER;
+    }
+    return BacklogWaits.findReason(stream, findBlockReason(stream.getId()));
+  }
+
   private void onStreamChanged(StreamState stream) {
+    if (hasBacklog(stream)) {
+      backlogStreams.add(stream);
+    }
     scheduler.wakeDependents(stream);
     HeldQueue queue = queues.get(stream.getId());
     if (queue != null) {

@@ -165,6 +165,11 @@ public final class DeliveryRule {
         && links.getState(context.getSelfId()).ready();
   }
 
+  /** Returns whether the sequencer of {@code stream} is in the view. */
+  boolean isLive(StreamState stream) {
+    return view.contains(stream.getSequencer());
+  }
+
   /** Returns whether this view's own traffic or a cut waits for the batch. */
   boolean isUrgent(HeldQueue queue, HeldQueue.Entry entry) {
     BatchHeader header = entry.header();

@@ -33,6 +33,7 @@ public final class GrantPolicy {
   private final GrantWindow window = new GrantWindow();
   private final Map<StreamState, StreamGrant> streamGrants = new HashMap<>();
   private final Set<StreamGrant> activeGrants = new LinkedHashSet<>();
+  private double liveWorkPerSecond;
   private long sampledAt;
   private long updatedAt;
   private long limitedAt;
@@ -87,7 +88,7 @@ public final class GrantPolicy {
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     long lag = subscriptions.measureLiveLag(mergeStartedAt);
     if (!merging) {
-      window.recordBaseline(lag, seconds);
+      window.recordBaseline(lag, liveWorkPerSecond * feedbackDelay / SECOND, seconds);
     }
     updateWindow(lag, feedbackDelay, seconds);
     sampleGrowth();
@@ -95,9 +96,7 @@ public final class GrantPolicy {
     WorkCounter.addVisits(activeGrants.size());
     for (StreamGrant streamGrant : activeGrants) {
       StreamState stream = streamGrant.getStream();
-      if (lag != Subscriptions.NO_LIVE_SUBSCRIPTION
-          && stream.getDurable() > stream.getDelivered()
-          && isForeign(stream)) {
+      if (stream.getDurable() > stream.getDelivered() && isForeign(stream)) {
         paced.add(streamGrant);
       } else {
         stream.setGranted(stream.getDurable());
@@ -130,14 +129,18 @@ public final class GrantPolicy {
   private void updateWindow(long lag, long feedbackDelay, double seconds) {
     double deliveredWork = 0;
     double usedRate = 0;
+    liveWorkPerSecond = 0;
     for (StreamGrant streamGrant : activeGrants) {
       double work = streamGrant.sampleDeliveredWork(seconds);
       if (isForeign(streamGrant.getStream())) {
         deliveredWork += work;
         usedRate += streamGrant.getUsedRate();
+      } else {
+        liveWorkPerSecond += streamGrant.getUsedRate();
       }
     }
     window.setViewSize(view.getMembers().size());
+    window.setCongestionRatio(context.getLoad().getCongestionRatio());
     window.update(
         context.getNow(),
         deliveredWork,

@@ -8,9 +8,9 @@ import io.meridel.core.runtime.DelayController;
 import java.util.ArrayDeque;
 
 /**
- * Limits the backlog's work that is granted and that the slowest live subscriber has not processed.
- * Its one signal is that subscriber's lag. A subscriber that stops therefore stops the grant at
- * once, and a window that is too large causes a bounded lag. See journal/backlog-limits.md.
+ * Limits the backlog's work that is granted and that the pacing subscribers have not processed.
+ * Subscribers that stop therefore stop the grant at once, and a window that is too large causes a
+ * bounded lag. It also shrinks while live traffic is congested. See journal/paced-merges.md.
  */
 final class GrantWindow {
   private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;
@@ -29,6 +29,16 @@ final class GrantWindow {
 
   private static final double BASELINE_FALL_SECONDS = 2;
   private static final double INITIAL_WORK = 768 << 10;
+
+  /** With no subscriber to overrun, the first window bounds only the server's own queue. */
+  private static final double INITIAL_WORK_WITHOUT_SUBSCRIBERS = 64 << 20;
+
+  /** Subscribers that show no lag at all are mostly idle, so the window quadruples. */
+  private static final double IDLE_GAIN = 3;
+
+  /** Backlog yields at this part of the delay at which admission throttles live traffic. */
+  private static final double TARGET_CONGESTION_RATIO = 0.5;
+
   private static final double MIN_WORK = 64 << 10;
   private static final double MAX_WINDOWS_PER_FEEDBACK_DELAY = 2;
 
@@ -44,15 +54,23 @@ final class GrantWindow {
   private double leadWork;
 
   private double windowWork = INITIAL_WORK;
+  private double initialWork = INITIAL_WORK;
+  private double congestionRatio;
+  private long laggedAt = Long.MIN_VALUE / 2;
   private double baselineLagMicros;
   private double targetMicros = MIN_TARGET_LAG_MICROS;
   private long updatedAt;
 
   /**
    * Takes a sample outside a merge. Its lag is the baseline, which no slower merge could remove.
+   * The first window is {@code liveWork}, which the subscribers process in one feedback delay
+   * anyway.
    */
-  void recordBaseline(long lagMicros, double seconds) {
+  void recordBaseline(long lagMicros, double liveWork, double seconds) {
     controller.reset();
+    initialWork =
+        lagMicros < 0 ? INITIAL_WORK_WITHOUT_SUBSCRIBERS : Math.max(INITIAL_WORK, liveWork);
+    windowWork = Math.max(windowWork, initialWork);
     double change = Math.clamp(lagMicros, 0, MAX_BASELINE_LAG_MICROS) - baselineLagMicros;
     baselineLagMicros +=
         change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
@@ -72,11 +90,16 @@ final class GrantWindow {
       long feedbackMicros,
       boolean limiting) {
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
-    double gain =
-        controller.computeGain(
-            now, lagMicros - baselineLagMicros, targetMicros, (double) feedbackMicros);
+    double delayMicros = Math.max(0, lagMicros) - baselineLagMicros;
+    if (congestionRatio > TARGET_CONGESTION_RATIO) {
+      delayMicros = Math.max(delayMicros, targetMicros * congestionRatio / TARGET_CONGESTION_RATIO);
+    }
+    double gain = controller.computeGain(now, delayMicros, targetMicros, (double) feedbackMicros);
+    laggedAt = gain < 1 ? now : laggedAt;
+    gain = now - laggedAt > feedbackMicros ? IDLE_GAIN : gain;
     // An unused window is unproven, and would cause a burst when another limit is lifted.
-    double provenWork = Math.max(INITIAL_WORK, 2 * workPerSecond * feedbackMicros / SECOND);
+    double provenWork =
+        Math.max(initialWork, 2 * Math.max(1, gain) * workPerSecond * feedbackMicros / SECOND);
     windowWork =
         Math.clamp(
             windowWork + (limiting ? gain : Math.min(0, gain)) * processedWork,
@@ -90,6 +113,11 @@ final class GrantWindow {
         Math.min(
             Math.max(0, windowWork - queuedWork),
             Math.max(-windowWork, leadWork - deliveredWork) + stepWork);
+  }
+
+  /** See {@link io.meridel.core.runtime.LoadSignals#getCongestionRatio}. */
+  void setCongestionRatio(double ratio) {
+    congestionRatio = ratio;
   }
 
   void setViewSize(int memberCount) {

@@ -26,9 +26,7 @@ final class ProducerMarks {
    * were delivered earlier, or an empty list if none was.
    */
   List<Integer> raiseMarks(List<ProducerRun> producerRuns, String site) {
-    ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
-    log.prefetchProducerMarks(runs);
-    ProducerRuns.Cursor run = runs.createCursor();
+    ProducerRuns.Cursor run = ProducerRuns.copyOf(producerRuns).createCursor();
     List<Integer> duplicateCounts = List.of();
     for (int index = 0; run.advance(); index++) {
       long firstSequence = run.getFirstSequence();

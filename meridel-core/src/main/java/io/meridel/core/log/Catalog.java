@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Finds readable batches in the whole log, and tracks and reports the damaged ones. */
 final class Catalog {
   private final Disk disk;
-  private final RecentBatches recent;
   private final Tail tail;
   private final CheckpointedIndex index;
 
@@ -31,9 +30,8 @@ final class Catalog {
 
   private record Finding(StreamRange range, String description) {}
 
-  Catalog(Disk disk, RecentBatches recent, Tail tail, CheckpointedIndex index) {
+  Catalog(Disk disk, Tail tail, CheckpointedIndex index) {
     this.disk = disk;
-    this.recent = recent;
     this.tail = tail;
     this.index = index;
   }
@@ -45,9 +43,8 @@ final class Catalog {
   }
 
   @Nullable BatchLocation findBatch(long stream, long sequence) {
-    BatchLocation location = recent.findLocation(stream, sequence, cached -> !isDamaged(cached));
-    location = location != null ? location : tail.findBatch(stream, sequence, undamagedFilter);
-    return location != null ? location : index.findBatch(stream, sequence, undamagedFilter);
+    BatchLocation recent = tail.findBatch(stream, sequence, undamagedFilter);
+    return recent != null ? recent : index.findBatch(stream, sequence, undamagedFilter);
   }
 
   /** Returns the file that holds {@code segment}, unless it is freed. */
@@ -62,13 +59,7 @@ final class Catalog {
     return exists && fileName.equals(getFileName(segment));
   }
 
-  /** Forgets the cached batches and the damage of the files that {@code change} has dropped. */
-  void forgetReplacedFiles(ManifestStore.Change change) {
-    for (SegmentSummary removed : change.removed()) {
-      if (change.garbage().containsKey(removed.formatFileName())) {
-        recent.removeSegment(removed.id());
-      }
-    }
+  void forgetReplacedFiles() {
     damageBySegment
         .entrySet()
         .removeIf(entry -> !isCurrent(entry.getKey(), entry.getValue().fileName()));

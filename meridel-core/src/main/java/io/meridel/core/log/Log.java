@@ -6,7 +6,6 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.ProducerRuns;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -46,9 +45,6 @@ public interface Log extends StreamArchive {
   /** Returns the size of the batches for which {@link #appendBacklog} has not yet called back. */
   long getQueuedBacklogBytes();
 
-  /** Returns about how many bytes of the last appended backlog are read from memory. */
-  long getBacklogCacheBytes();
-
   /** Appends a journal record with index {@link #getJournalEnd}. Returns the position after it. */
   long appendJournal(byte[] record);
 
@@ -79,7 +75,9 @@ public interface Log extends StreamArchive {
   boolean prefetchJournal(long index, Runnable callback);
 
   /** Like {@link #prefetchJournal}, for {@link #findBatch}. */
-  boolean prefetchLocation(long stream, long sequence, Runnable callback);
+  default boolean prefetchLocation(long stream, long sequence, Runnable callback) {
+    return prefetchLocations(new StreamRange(stream, sequence, sequence), callback);
+  }
 
   /** Like {@link #prefetchJournal}, for {@link #forEachBatch}. */
   boolean prefetchLocations(StreamRange range, Runnable callback);
@@ -116,9 +114,6 @@ public interface Log extends StreamArchive {
    * journal must imply it.
    */
   long raiseProducerMark(long high, long low, long sequence);
-
-  /** Loads the marks of {@code runs} into the processor's cache, with the misses overlapping. */
-  void prefetchProducerMarks(ProducerRuns runs);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */
   default long getProducerMark(ProducerId producer) {

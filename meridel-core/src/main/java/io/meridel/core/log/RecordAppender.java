@@ -10,7 +10,7 @@ final class RecordAppender {
   private final Tail tail;
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
-  private final RecentBatches recent;
+  private final BatchReader reader;
   private final Runnable growthListener;
   private SegmentObserver observer = SegmentObserver.NONE;
 
@@ -19,13 +19,13 @@ final class RecordAppender {
       LogParts parts,
       SegmentAllocator allocator,
       GroupCommitter committer,
-      RecentBatches recent,
+      BatchReader reader,
       Runnable growthListener) {
     this.parts = parts;
     this.tail = parts.tail();
     this.allocator = allocator;
     this.committer = committer;
-    this.recent = recent;
+    this.reader = reader;
     this.growthListener = growthListener;
   }
 
@@ -78,8 +78,8 @@ final class RecordAppender {
             batch.bytes().size(),
             header.custodians().contains(parts.indexFiles().serverId()));
     tail.addBatch(segment, location);
-    recent.add(location, batch, position);
-    recent.evict(committer.getWrittenPosition());
+    reader.addRecent(location, batch, position);
+    reader.evictRecent(committer.getWrittenPosition());
     observer.onBatchAppended(location);
   }
 

@@ -8,14 +8,11 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.progress.PeerReports;
 import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.runtime.Context;
+import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.MembershipFrame;
-import io.meridel.wire.peer.MembershipFrame.SubscriberState;
 import io.meridel.wire.peer.ServerState;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +23,9 @@ public final class Ejection {
   /** Reported waits are multiples of this, so that the noise of an idle server changes none. */
   private static final int WAIT_RESOLUTION_MILLIS = 5;
 
+  /** The lag of a member that cannot keep up, whatever the others wait for. */
+  private static final long UNBOUNDED_LAG_MICROS = Integer.MAX_VALUE;
+
   private final Context context;
   private final Links links;
   private final PeerReports reports;
@@ -33,7 +33,6 @@ public final class Ejection {
   private final ProgressTable ownTable;
   private final OutlierDetector detector = new OutlierDetector();
   private final StorageRates storageRates = new StorageRates();
-  private List<Long> lateSubscriberServers = List.of();
   private boolean ejected;
 
   public Ejection(
@@ -66,20 +65,8 @@ public final class Ejection {
 
   /** Returns whether the view waits for the grant of {@code member} in a merge. */
   boolean isPacing(long member) {
-    return !(detector.isEjected(member)
-            || detector.isOutlier(member)
-            || lateSubscriberServers.contains(member))
+    return !(detector.isEjected(member) || detector.isOutlier(member))
         || !context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW);
-  }
-
-  SubscriberState getOwnSubscriberState() {
-    long lagMicros = context.getLoad().getSubscriberLagMicros();
-    if (lagMicros < 0) {
-      return SubscriberState.NONE;
-    }
-    return lagMicros < OutlierDetector.MIN_OUTLIER_DELAY_MICROS
-        ? SubscriberState.PROMPT
-        : SubscriberState.LATE;
   }
 
   /** Returns this server's mean wait as it is reported. */
@@ -102,6 +89,9 @@ public final class Ejection {
             .toList(),
         context.getNow());
     long lagMicros = election.isIsolatedByLag() ? computeLagBehindFollowers() : ownLagMicros;
+    if (context.getLoad().getGrantBasis() == GrantBasis.BLOCKED) {
+      lagMicros = UNBOUNDED_LAG_MICROS;
+    }
     // Members are in sync with their leader, so a leader that falls behind dissolves their view.
     boolean failing =
         lagMicros >= OutlierDetector.MIN_OUTLIER_DELAY_MICROS
@@ -120,7 +110,9 @@ public final class Ejection {
           createSample(
               follower.getId(),
               reports.getTable(follower),
-              summary.load().computeMaxLagMillis() * MILLISECOND,
+              summary.load().grantBasis() == GrantBasis.BLOCKED
+                  ? UNBOUNDED_LAG_MICROS
+                  : summary.load().computeMaxLagMillis() * MILLISECOND,
               summary.meanWaitMillis(),
               reports.isMutuallyInSync(follower)
                   ? OutlierDetector.Priority.IN_SYNC
@@ -128,29 +120,9 @@ public final class Ejection {
     }
     detector.update(samples, context.getNow());
     ejected = detector.isEjected(self);
-    lateSubscriberServers = findLateSubscriberServers();
     if ((ejected && failing && !detector.isOverloaded()) || links.isLeaving(self)) {
       election.requestHandover();
     }
-  }
-
-  /**
-   * Pacing keeps a subscriber's live traffic prompt. One that is late despite it gains nothing from
-   * a slower merge, unless lateness is common and the merge is its cause.
-   */
-  private List<Long> findLateSubscriberServers() {
-    Map<Long, SubscriberState> states = new HashMap<>();
-    states.put(context.getSelfId(), getOwnSubscriberState());
-    for (Peer follower : election.getInSyncFollowers()) {
-      states.put(follower.getId(), reports.getSummary(follower).subscribers());
-    }
-    List<Long> late =
-        states.keySet().stream()
-            .filter(server -> states.get(server) == SubscriberState.LATE)
-            .toList();
-    return late.size() < Collections.frequency(states.values(), SubscriberState.PROMPT)
-        ? late
-        : List.of();
   }
 
   private OutlierDetector.Sample createSample(
@@ -162,7 +134,7 @@ public final class Ejection {
     ServerState state = links.getState(server);
     return new OutlierDetector.Sample(
         server,
-        storageRates.isStraggler(table) ? Integer.MAX_VALUE : lagMicros,
+        storageRates.isStraggler(table) ? UNBOUNDED_LAG_MICROS : lagMicros,
         meanWaitMillis * MILLISECOND,
         state.hasStalledDisk() ? OutlierDetector.Priority.FAILED : priority,
         state.ejected());

@@ -88,7 +88,10 @@ final class LeaderReporter {
     List<ProgressAggregator.Source> members = new ArrayList<>();
     members.add(
         new ProgressAggregator.Source(
-            context.getSelfId(), own, ejection.isPacing(context.getSelfId())));
+            context.getSelfId(),
+            own,
+            ejection.isPacing(context.getSelfId()),
+            context.getLoad().getGrantBasis()));
     Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
     for (Peer follower : election.getFollowers()) {
       ProgressTable table = reports.getTable(follower);
@@ -96,17 +99,19 @@ final class LeaderReporter {
           new ProgressAggregator.Source(
               follower.getId(),
               table,
-              inSync.contains(follower) && ejection.isPacing(follower.getId())));
+              inSync.contains(follower) && ejection.isPacing(follower.getId()),
+              reports.getSummary(follower).load().grantBasis()));
     }
     List<ProgressAggregator.Source> groups = new ArrayList<>();
     for (long group : overlay.getConnectedGroups()) {
-      if (overlay.find(group, Announcement.Progress.class) != null
-          && group != overlay.getOwnGroup()) {
+      Announcement.Progress progress = overlay.find(group, Announcement.Progress.class);
+      if (progress != null && group != overlay.getOwnGroup()) {
         groups.add(
             new ProgressAggregator.Source(
                 group,
                 overlay.getReplica(group).getTable(),
-                overlay.getInSyncGroups().contains(group)));
+                overlay.getInSyncGroups().contains(group),
+                progress.load().grantBasis()));
       }
     }
     aggregator.updateAsLeader(members, groups);

@@ -19,6 +19,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.ProgressDelta;
@@ -57,6 +58,7 @@ public final class ProgressExchange {
   private MembershipFrame.Reachability reachability =
       new MembershipFrame.Reachability(List.of(), List.of());
   private Frontier sampledPending = Frontier.EMPTY;
+  private long latestLagMicros;
   private long sampledViewId;
   private long unsettledAt;
   private long reportedAt;
@@ -120,6 +122,11 @@ public final class ProgressExchange {
     return aggregator.listMinimums();
   }
 
+  /** Returns the lag of live traffic here, or that behind the leader during a catch-up. */
+  long getLagMicros() {
+    return latestLagMicros;
+  }
+
   /** Returns how backlog is paced while this server is not ready. */
   public DeliveryRule.StartPhase findStartPhase() {
     if (election.findLeaderReport() != null) {
@@ -152,6 +159,7 @@ public final class ProgressExchange {
 
   public void tick() {
     long lagMicros = measureLagMicros();
+    latestLagMicros = lagMicros;
     ejection.tick(lagMicros);
     if (election.isLeader()) {
       overlay.tick();
@@ -202,7 +210,8 @@ public final class ProgressExchange {
         computeLags(otherLagMicros, lagMicros),
         slowSources,
         toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
-        context.getLoad().getOwnProducerRate());
+        context.getLoad().getOwnProducerRate(),
+        context.getLoad().getGrantBasis());
   }
 
   private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros) {
@@ -250,7 +259,8 @@ public final class ProgressExchange {
       componentTable = reports.getTable(leader);
     }
     aggregator.updateAsFollower(
-        new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1),
+        new ProgressAggregator.Source(
+            Ids.NONE, componentTable, view.getMembers().size() > 1, GrantBasis.NO_SUBSCRIBER),
         election.findLeaderReport() != null,
         links.getState(context.getSelfId()).ready());
   }
@@ -287,7 +297,6 @@ public final class ProgressExchange {
         links.getRoster().getSiteDigest(),
         omitsLoad ? LoadReport.IDLE : load,
         omitsLoad ? 0 : ejection.computeMeanWaitMillis(),
-        ejection.getOwnSubscriberState(),
         reachability.computeDigest(),
         delta);
   }

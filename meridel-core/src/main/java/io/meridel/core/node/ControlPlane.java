@@ -6,6 +6,7 @@ import io.meridel.core.delivery.GrantPolicy;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.membership.ClientPlacement;
 import io.meridel.core.membership.Ejection;
 import io.meridel.core.membership.Election;
 import io.meridel.core.membership.GroupFlusher;
@@ -37,6 +38,7 @@ public final class ControlPlane {
   public final Ejection ejection;
   public final ProgressExchange exchange;
   public final Stability stability;
+  public final ClientPlacement placement;
 
   private final Links links;
   private final ProgressAggregator aggregator;
@@ -91,6 +93,7 @@ public final class ControlPlane {
             overlay,
             election,
             ejection);
+    placement = new ClientPlacement(context, links, view, election, exchange);
     flusher = new GroupFlusher(context, links, overlay, installer);
     coordinator = new ViewCoordinator(context, links, reports, overlay);
     stability =

@@ -178,6 +178,22 @@ public interface Node {
 
   void releaseCursorLease(String key);
 
+  /**
+   * Lists a subscriber to the site peers that keep its history if this server fails. {@code id}
+   * must be the same at every server. Returns false, and does nothing, if {@code cursor} is
+   * trimmed.
+   */
+  boolean attachSubscriber(long id, Frontier cursor);
+
+  /** Reverts a successful {@link #attachSubscriber}. */
+  void detachSubscriber(long id);
+
+  /** Returns why clients should move to a site peer, or null if they should stay. */
+  @Nullable String findMoveReason();
+
+  /** Returns whether this server accepts sends, and a client of {@code server} may move here. */
+  boolean canTakeClientOf(String server);
+
   NodeStatus getStatus();
 
   /** Returns the operator's commands and the durable subscriptions. */

@@ -151,9 +151,9 @@ public final class NodeAssembly implements ReplicatedState {
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
-    leases = new HistoryLeases(context, journal, streams, links, budget, ledger, subscriptions);
+    leases = new HistoryLeases(context, journal, links, budget, ledger, subscriptions);
     BacklogAdmission backlogAdmission =
-        new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes, view::contains);
+        new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes);
     gate =
         new ReserveGate(context, streams, budget, custody, losses, siteBarriers, backlogAdmission);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, gate, view);
@@ -277,6 +277,7 @@ public final class NodeAssembly implements ReplicatedState {
         view,
         counts,
         subscriptions,
+        deliverer,
         readiness,
         admission,
         publishing,

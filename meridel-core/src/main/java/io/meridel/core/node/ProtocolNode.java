@@ -340,6 +340,31 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public boolean attachSubscriber(long id, Frontier cursor) {
+    boolean hasHistory = parts.streams.implies(cursor, parts.retention.pins.getFloor());
+    if (hasHistory) {
+      parts.leases.getOwnSubscribers().addSubscriber(id);
+    }
+    return hasHistory;
+  }
+
+  @Override
+  public void detachSubscriber(long id) {
+    parts.leases.getOwnSubscribers().removeSubscriber(id);
+  }
+
+  @Override
+  public @Nullable String findMoveReason() {
+    return parts.control.placement.findMoveReason();
+  }
+
+  @Override
+  public boolean canTakeClientOf(String server) {
+    return parts.admission.findSendBlockReason() == null
+        && parts.control.placement.canTakeClientOf(server);
+  }
+
+  @Override
   public boolean isCatchUpPending() {
     return parts.initialCatchUp.isPending();
   }

@@ -203,6 +203,7 @@ public final class RetentionAssembly {
     parts.sessions.setDeliveryBlocked(
         !parts.budget.canPublishState() || parts.leases.isPausingBacklog());
     readerPin.tick(reclaimer.getMissingBytes());
+    parts.context.getLoad().setBlockedBySubscriber(readerPin.isBlockingLog());
     long pinIndex =
         Math.max(
             Math.min(Math.min(pins.getLimitIndex(), retainedIndex), readerPin.getIndex()),
@@ -264,7 +265,6 @@ public final class RetentionAssembly {
     baselines.completeRecovery();
     budgetAdjuster.completeRecovery();
     parts.ledger.completeRecovery(floor.getIndex());
-    parts.leases.completeRecovery(floor.getFrontier());
     custodyAudit.completeRecovery();
   }
 

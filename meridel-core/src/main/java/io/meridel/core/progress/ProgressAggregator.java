@@ -5,6 +5,7 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.ProgressRow;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class ProgressAggregator {
   }
 
   /** The table of the server or group {@code id}, and whether its grants count. */
-  public record Source(long id, ProgressTable table, boolean granting) {}
+  public record Source(long id, ProgressTable table, boolean granting, GrantBasis basis) {}
 
   /** What all of {@code servers} have delivered. A row is tracked if one of them tracks it. */
   public record Minimum(List<Long> servers, ProgressTable table) {}
@@ -175,25 +176,33 @@ public final class ProgressAggregator {
    */
   public void updateAsLeader(List<Source> newMembers, List<Source> newGroups) {
     trackingTable = componentTable;
+    GrantBasis siteBasis = GrantBasis.aggregate(newMembers.stream().map(Source::basis).toList());
     for (long stream : takeChangedStreams(newMembers, newGroups)) {
       ProgressRow own = describeOwn(stream);
       Aggregate aggregate = new Aggregate();
       Aggregate granting = new Aggregate();
       Aggregate lagging = new Aggregate();
+      GrantSelector servers = new GrantSelector();
       for (Source member : members) {
         ProgressRow row = member.table().equals(ownTable) ? own : member.table().get(stream);
-        aggregate.add(row, member.granting());
-        (member.granting() ? granting : lagging).add(row, false);
+        aggregate.add(row);
+        servers.addSource(row, member.granting(), member.basis());
+        (member.granting() ? granting : lagging).add(row);
       }
       aggregate.tracked |= leaderTrackedStreams.contains(stream);
-      ProgressRow group = aggregate.toRow(own);
-      long connectedGrant = Frontier.MAX_SEQUENCE;
+      ProgressRow group = aggregate.toRow(own, servers.selectSiteGrant());
+      GrantSelector sites = new GrantSelector();
+      sites.addSource(group, true, siteBasis);
+      GrantSelector connectedSites = new GrantSelector();
       for (Source other : groups) {
         ProgressRow row = other.table().get(stream);
-        aggregate.add(row, other.granting());
-        connectedGrant = Math.min(connectedGrant, row.getGranted());
+        aggregate.add(row);
+        sites.addSource(row, other.granting(), other.basis());
+        connectedSites.addSource(row, true, other.basis());
       }
-      ProgressRow component = grantHold.limitGrant(own, aggregate.toRow(own), connectedGrant);
+      ProgressRow component =
+          grantHold.limitGrant(
+              own, aggregate.toRow(own, sites.selectViewGrant()), connectedSites.selectViewGrant());
       ProgressRow empty = ProgressRow.createEmpty(stream);
       putOwn(own, aggregate.tracked);
       grantingMinimum.put(aggregate.tracked ? granting.toMinimum(stream) : empty);
@@ -224,7 +233,7 @@ public final class ProgressAggregator {
     changes.drain(this::markOwnChange);
     changedStreams.addAll(grantHold.takeHeldStreams());
     if (!newMembers.equals(members) || !newGroups.equals(groups)) {
-      if (groups.stream().anyMatch(group -> group.granting() && !newGroups.contains(group))) {
+      if (!listGrantingTables(newGroups).containsAll(listGrantingTables(groups))) {
         grantHold.start();
       }
       changedStreams.addAll(leaderTrackedStreams);
@@ -238,6 +247,10 @@ public final class ProgressAggregator {
     List<Long> changed = List.copyOf(changedStreams);
     changedStreams.clear();
     return changed;
+  }
+
+  private static List<ProgressTable> listGrantingTables(List<Source> sources) {
+    return sources.stream().filter(Source::granting).map(Source::table).toList();
   }
 
   /** A stream without a row and without pending batches gets a row only when somebody tracks it. */
@@ -302,13 +315,11 @@ public final class ProgressAggregator {
   private static final class Aggregate {
     long minDelivered = Frontier.MAX_SEQUENCE;
     long maxAvailable;
-    long minGranted = Frontier.MAX_SEQUENCE;
     boolean tracked;
 
-    void add(ProgressRow row, boolean granting) {
+    void add(ProgressRow row) {
       minDelivered = Math.min(minDelivered, row.delivered());
       maxAvailable = Math.max(maxAvailable, row.getAvailable());
-      minGranted = granting ? Math.min(minGranted, row.getGranted()) : minGranted;
       tracked |= row.tracked();
     }
 
@@ -317,9 +328,9 @@ public final class ProgressAggregator {
       return new ProgressRow(stream, delivered, 0, 0, tracked && delivered > 0);
     }
 
-    ProgressRow toRow(ProgressRow own) {
+    ProgressRow toRow(ProgressRow own, long granted) {
       return ProgressRow.of(
-          own.stream(), own.delivered(), maxAvailable, Math.min(minGranted, maxAvailable), tracked);
+          own.stream(), own.delivered(), maxAvailable, Math.min(granted, maxAvailable), tracked);
     }
   }
 }

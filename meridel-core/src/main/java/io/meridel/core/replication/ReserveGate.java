@@ -148,7 +148,6 @@ public final class ReserveGate {
     if (isBacklog(arrival)) {
       backlogAdmission.recordAdmission(stream);
     }
-    backlogAdmission.recordArrival(header);
     boolean exceedsLimit =
         isNamed(header)
             ? !budget.canPin(arrival.batch().bytes().size(), header.controlRecords())
@@ -168,7 +167,6 @@ public final class ReserveGate {
   /** Keeps a batch for {@link #drain}. Returns false if the memory for that is used up. */
   boolean offer(StreamState stream, Arrival arrival) {
     stream.advanceAcknowledged(arrival.batch().header().acknowledgedSequence());
-    backlogAdmission.recordArrival(arrival.batch().header());
     SharedBuffer bytes = arrival.batch().bytes();
     // Side streams can wait for a whole split, and must leave memory to the streams that they need.
     boolean extendsSideStream = arrival.batch().header().sideStream() && hasWaiting(stream);

@@ -4,18 +4,13 @@ import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
-import io.meridel.wire.BatchHeader;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
 /**
  * Decides when backlog enters the log. It must leave free space to live traffic, keep each stream's
- * held bytes within an equal share, and wait for the {@link HistoryLeases}. Backlog that a live
- * batch of this view depends on waits for no subscriber.
+ * held bytes within an equal share, and wait for the {@link HistoryLeases}.
  *
  * <p>Each stream has its own share, so the member of a view that is slowest in a stream can always
  * advance it.
@@ -23,31 +18,24 @@ import java.util.function.ToLongFunction;
 public final class BacklogAdmission {
   private static final long MIN_CREDIT_BYTES = 1 << 20;
 
-  private final StreamTable streams;
   private final Budget budget;
   private final Watermarks watermarks;
   private final HistoryLeases leases;
   private final ToLongFunction<StreamState> heldBytes;
-  private final LongPredicate viewMembership;
   private final StreamChanges streamChanges;
 
   /** The streams that have held backlog, and so a share. */
   private final Set<StreamState> sharingStreams = new HashSet<>();
 
-  private final Map<StreamState, Long> awaitedSequences = new HashMap<>();
-
   public BacklogAdmission(
       StreamTable streams,
       Budget budget,
       HistoryLeases leases,
-      ToLongFunction<StreamState> heldBytes,
-      LongPredicate viewMembership) {
-    this.streams = streams;
+      ToLongFunction<StreamState> heldBytes) {
     this.budget = budget;
     this.watermarks = new Watermarks(budget);
     this.leases = leases;
     this.heldBytes = heldBytes;
-    this.viewMembership = viewMembership;
     this.streamChanges = streams.openChangeFeed();
   }
 
@@ -74,31 +62,12 @@ public final class BacklogAdmission {
     sharingStreams.add(stream);
   }
 
-  /** Notes a transferred batch, whether it is appended or waits. */
-  public void recordArrival(BatchHeader header) {
-    if (leases.isPausingBacklog()
-        && !header.sideStream()
-        && viewMembership.test(header.sequencer())) {
-      streams
-          .expandUndelivered(header.dependencies())
-          .forEach(
-              (id, sequence) -> {
-                StreamState dependency = streams.get(id);
-                if (sequence > dependency.getReceived()) {
-                  awaitedSequences.merge(dependency, sequence, Math::max);
-                }
-              });
-    }
-  }
-
   public void runCycle() {
     streamChanges.drain(
         stream -> {
           if (stream.getDeliveryAppended() >= stream.getReceived() || stream.isSideStream()) {
             sharingStreams.remove(stream);
           }
-          awaitedSequences.computeIfPresent(
-              stream, (_, sequence) -> sequence > stream.getReceived() ? sequence : null);
         });
     budget.setHeldBacklogBytes(
         budget.isFull() ? sharingStreams.stream().mapToLong(heldBytes).sum() : 0);
@@ -109,7 +78,6 @@ public final class BacklogAdmission {
   }
 
   public boolean isWaitingForSubscriber(StreamState stream) {
-    return !awaitedSequences.containsKey(stream)
-        && leases.mustBacklogWait(stream, stream.getReceived() + 1);
+    return leases.isPausingBacklog();
   }
 }

@@ -7,9 +7,6 @@ public interface HistoryReaders {
   /** A subscriber that has made no progress for this long no longer stops the history floor. */
   long STALL_TIMEOUT_MICROS = 30 * Context.SECOND;
 
-  /** Returns the lowest journal index from {@code minIndex} on that one needs, or the maximum. */
-  long findLowestIndexFrom(long minIndex);
-
   /** Returns the lowest journal index that one needs that has not stalled, or the maximum. */
   long findProtectedIndex();
 }

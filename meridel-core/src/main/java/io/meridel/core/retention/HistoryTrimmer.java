@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  * Raises the history floor in delivery order, by about the bytes that cleaning asks for.
  *
  * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
- * {@link Watermarks#getMinHistoryBytes}, or if the log would otherwise stop for good. While backlog
- * arrives, it passes a subscriber of this site only if live traffic needs the space. It never
- * passes a subscriber of this server that keeps reading.
+ * {@link Watermarks#getMinHistoryBytes}, or if the log would otherwise stop for good. It passes the
+ * {@link HistoryLeases} only if live traffic needs the space. It never passes a subscriber of this
+ * server that keeps reading.
  */
 public final class HistoryTrimmer {
   private final Journal journal;
@@ -50,7 +50,7 @@ public final class HistoryTrimmer {
         findStep(
             requestedBytes,
             watermarks.getMinHistoryBytes(),
-            Math.min(limitIndex, leases.getAwaitedIndex()),
+            Math.min(limitIndex, leases.getLeasedIndex()),
             expectedFreeBytes);
     if (point == null && expectedFreeBytes < watermarks.getLiveMarginBytes() / 2) {
       point =

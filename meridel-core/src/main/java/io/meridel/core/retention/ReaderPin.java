@@ -10,6 +10,9 @@ import io.meridel.core.runtime.Timing;
  * is still free for those in flight.
  */
 public final class ReaderPin {
+  /** A pin that rises frees some space at each step. */
+  private static final long MAX_UNBLOCKED_MICROS = Timing.REFRESH_INTERVAL_MICROS / 2;
+
   private final Context context;
   private final Journal journal;
   private final SegmentTable segments;
@@ -21,6 +24,9 @@ public final class ReaderPin {
   private long targetIndex;
 
   private long targetSetAtMicros;
+
+  private long blockedSinceMicros;
+  private long blockedUntilMicros;
 
   public ReaderPin(
       Context context,
@@ -45,8 +51,27 @@ public final class ReaderPin {
     return context.getAge(targetSetAtMicros) < Timing.REFRESH_INTERVAL_MICROS;
   }
 
+  /** Returns whether the history of subscribers has kept backlog out of the log for a second. */
+  public boolean isBlockingLog() {
+    return context.getNow() < blockedUntilMicros
+        && blockedUntilMicros - MAX_UNBLOCKED_MICROS - blockedSinceMicros
+            >= Timing.REFRESH_INTERVAL_MICROS;
+  }
+
   /** {@code missingBytes} is the free space that cleaning lacks. */
   public void tick(long missingBytes) {
+    updateIndex(missingBytes);
+    boolean pinning =
+        index != Long.MAX_VALUE || budget.getSubscriptionBytes() > budget.getLimitBytes() / 2;
+    if ((pinning && !budget.hasFreeSpace()) || leases.isPausingBacklog()) {
+      if (context.getNow() >= blockedUntilMicros) {
+        blockedSinceMicros = context.getNow();
+      }
+      blockedUntilMicros = context.getNow() + MAX_UNBLOCKED_MICROS;
+    }
+  }
+
+  private void updateIndex(long missingBytes) {
     boolean pinned = index != Long.MAX_VALUE;
     if (!pinned && missingBytes <= 0) {
       return;

@@ -1,5 +1,6 @@
 package io.meridel.core.runtime;
 
+import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
 
 /** The latest measurements of the load on this server and on its view. */
@@ -22,6 +23,10 @@ public final class LoadSignals {
   private long sequencingLagMicros;
   private long propagationDelayMicros;
   private long subscriberLagMicros;
+  private long pacingLagMicros;
+  private int subscriberCount;
+  private boolean blockedBySubscriber;
+  private double congestionRatio;
   private int ownProducerRate;
 
   /** The highest sample of the last one to two seconds. */
@@ -156,8 +161,36 @@ public final class LoadSignals {
     return subscriberLagMicros;
   }
 
-  public void setSubscriberLagMicros(long micros) {
-    subscriberLagMicros = micros;
+  /** Returns the lag by which the live subscribers pace a merge, or a negative value. */
+  public long getPacingLagMicros() {
+    return pacingLagMicros;
+  }
+
+  /** Takes the number of live subscribers, the lag that paces, and the lag of the slowest. */
+  public void setSubscribers(int count, long quantileLagMicros, long maxLagMicros) {
+    pacingLagMicros = quantileLagMicros;
+    subscriberCount = count;
+    subscriberLagMicros = maxLagMicros;
+  }
+
+  /** Sets whether the history of a subscriber keeps backlog out of the log. */
+  public void setBlockedBySubscriber(boolean blocked) {
+    blockedBySubscriber = blocked;
+  }
+
+  public GrantBasis getGrantBasis() {
+    return blockedBySubscriber
+        ? GrantBasis.BLOCKED
+        : GrantBasis.fromSubscriberCount(subscriberCount);
+  }
+
+  /** Returns the delay of live traffic divided by the one above which admission throttles it. */
+  public double getCongestionRatio() {
+    return congestionRatio;
+  }
+
+  public void setCongestionRatio(double ratio) {
+    congestionRatio = ratio;
   }
 
   public int getOwnProducerRate() {

@@ -1,6 +1,7 @@
 package io.meridel.core.status;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.link.Peer;
 import io.meridel.core.membership.Readiness;
 import io.meridel.core.roster.Roster;
@@ -27,6 +28,7 @@ public final class StatusReporter {
   private final CurrentView view;
   private final MessageCounts counts;
   private final Subscriptions subscriptions;
+  private final Deliverer deliverer;
   private final Readiness readiness;
   private final Admission admission;
   private final Publishing publishing;
@@ -41,6 +43,7 @@ public final class StatusReporter {
       CurrentView view,
       MessageCounts counts,
       Subscriptions subscriptions,
+      Deliverer deliverer,
       Readiness readiness,
       Admission admission,
       Publishing publishing,
@@ -53,6 +56,7 @@ public final class StatusReporter {
     this.view = view;
     this.counts = counts;
     this.subscriptions = subscriptions;
+    this.deliverer = deliverer;
     this.readiness = readiness;
     this.admission = admission;
     this.publishing = publishing;
@@ -83,6 +87,7 @@ public final class StatusReporter {
         backlog.countHeldMessages(),
         counts.getStableCount(),
         subscriptions.countLagging(),
+        deliverer.getBacklogWaitMillis(),
         readiness.isReady(),
         refusal == null,
         refusal == null ? null : refusal.getCode(),

@@ -83,6 +83,7 @@ final class JournalSubscription implements Subscription {
   private long lagReportedAt;
   private long prefetchedIndex = -1;
   private int searchCount;
+  private int subscriberCount = 1;
   private long roundEndedAtMicros = LONG_AGO;
   private boolean awaitingRound;
   private boolean reachedHead;
@@ -215,6 +216,15 @@ final class JournalSubscription implements Subscription {
     return context.getAge(lagReportedAt) < Math.max(LAG_REPORT_VALIDITY, reportedLag)
         ? reportedLag
         : 0;
+  }
+
+  int getSubscriberCount() {
+    return subscriberCount;
+  }
+
+  @Override
+  public void setSubscriberCount(int count) {
+    subscriberCount = count;
   }
 
   @Override

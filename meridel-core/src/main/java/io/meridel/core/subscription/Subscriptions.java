@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Opens subscriptions, and measures how far the live ones lag behind delivery. */
@@ -94,7 +93,7 @@ public final class Subscriptions implements HistoryReaders {
   }
 
   /**
-   * Returns the longest lag among the subscriptions that have been live since {@code
+   * Returns the {@link LagQuantile} of the subscribers that have been live since {@code
    * mergeStartedAt} and still read, or {@link #NO_LIVE_SUBSCRIPTION}. One that falls behind during
    * a merge keeps counting, since it could never catch up with a merge at full speed. No slower
    * merge would remove the lag of a start at an old cursor or of a wait for a flush round, so those
@@ -102,10 +101,8 @@ public final class Subscriptions implements HistoryReaders {
    */
   public long measureLiveLag(long mergeStartedAt) {
     recordJournalEnd();
-    long maxLag =
-        open.getDormantCountsByIndex().containsKey(journal.getDurableEnd())
-            ? 0
-            : NO_LIVE_SUBSCRIPTION;
+    LagQuantile lags = new LagQuantile();
+    lags.addSubscribers(0, open.getDormantCountsByIndex().getOrDefault(journal.getDurableEnd(), 0));
     List<JournalSubscription> unused = new ArrayList<>();
     for (Map.Entry<JournalSubscription, Long> entry : open.getActive().entrySet()) {
       JournalSubscription subscription = entry.getKey();
@@ -120,7 +117,7 @@ public final class Subscriptions implements HistoryReaders {
           && lag < MAX_MEASURED_LAG
           && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {
         long roundWaitLag = Math.max(0, readLag - subscription.getReadableMicros());
-        maxLag = Math.max(maxLag, lag - roundWaitLag);
+        lags.addSubscribers(lag - roundWaitLag, subscription.getSubscriberCount());
       }
       if (context.getAge(subscription.getProgressAt()) >= MAX_ACTIVE_LAG
           && (subscription.isAtHead()
@@ -131,8 +128,9 @@ public final class Subscriptions implements HistoryReaders {
     }
     unused.forEach(open::makeDormant);
     measuredAt = context.getNow();
-    context.getLoad().setSubscriberLagMicros(maxLag);
-    return maxLag;
+    long quantileLag = lags.findQuantile();
+    context.getLoad().setSubscribers(lags.getSubscriberCount(), quantileLag, lags.findMaximum());
+    return quantileLag;
   }
 
   /**
@@ -168,30 +166,13 @@ public final class Subscriptions implements HistoryReaders {
             .sum();
   }
 
-  @Override
-  public long findLowestIndexFrom(long minIndex) {
-    Long dormantIndex =
-        open.getDormantCountsByIndex().ceilingKey(Math.max(minIndex, journal.getFirstIndex()));
-    return Math.min(
-        dormantIndex == null ? Long.MAX_VALUE : dormantIndex,
-        findLowestActiveIndex(minIndex, _ -> true));
-  }
-
+  /** A damaged batch is given up only after a catch-up, which its readers must not block. */
   @Override
   public long findProtectedIndex() {
-    return Math.min(
-        cursorLeases.findLowestIndex(),
-        findLowestActiveIndex(journal.getFirstIndex(), JournalSubscription::protectsHistory));
-  }
-
-  /** A damaged batch is given up only after a catch-up, which its readers must not block. */
-  private long findLowestActiveIndex(long minIndex, Predicate<JournalSubscription> isIncluded) {
     return open.getActive().keySet().stream()
-        .filter(isIncluded)
-        .filter(subscription -> !subscription.isAwaitingRepair())
+        .filter(subscription -> subscription.protectsHistory() && !subscription.isAwaitingRepair())
         .mapToLong(JournalSubscription::getNeededIndex)
-        .filter(index -> index >= minIndex)
-        .reduce(Long.MAX_VALUE, Math::min);
+        .reduce(cursorLeases.findLowestIndex(), Math::min);
   }
 
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */

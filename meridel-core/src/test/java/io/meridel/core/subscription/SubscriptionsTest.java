@@ -58,15 +58,20 @@ final class SubscriptionsTest {
   }
 
   @Test
-  void subscriptionBelowMinimumIndexDoesNotHideLaterOnes() {
-    subscriptions.open(new Subscription.Start.Latest(), false);
-    long firstIndex = parts.journal.getDurableEnd();
-    appendRecord();
-    subscriptions.open(new Subscription.Start.Latest(), false);
+  void slowestOfSeveralSubscribersDoesNotPace() {
+    Subscription slow = subscriptions.open(new Subscription.Start.Latest(), false);
+    slow.reportLag(500 * MILLISECOND);
+    assertThat(measureLagAfter(0)).isEqualTo(500 * MILLISECOND);
 
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex);
-    assertThat(subscriptions.findLowestIndexFrom(firstIndex + 1)).isEqualTo(firstIndex + 1);
-    assertThat(subscriptions.findLowestIndexFrom(firstIndex + 2)).isEqualTo(Long.MAX_VALUE);
+    Subscription shared = subscriptions.open(new Subscription.Start.Latest(), false);
+    shared.reportLag(20 * MILLISECOND);
+    assertThat(measureLagAfter(0)).isEqualTo(20 * MILLISECOND);
+
+    slow.setSubscriberCount(2);
+    shared.setSubscriberCount(8);
+    assertThat(measureLagAfter(0)).isEqualTo(500 * MILLISECOND);
+    shared.setSubscriberCount(9);
+    assertThat(measureLagAfter(0)).isEqualTo(20 * MILLISECOND);
   }
 
   @Test
@@ -81,11 +86,11 @@ final class SubscriptionsTest {
     }
 
     readCallbacks.get(1).accept(null);
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(firstIndex);
     readCallbacks.get(0).accept(null);
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex + 2);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(firstIndex + 2);
     readCallbacks.get(2).accept(null);
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(firstIndex + 3);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(firstIndex + 3);
   }
 
   @ParameterizedTest
@@ -116,15 +121,14 @@ final class SubscriptionsTest {
     measureLagAfter(0);
     measureLagAfter(6 * SECOND);
     assertThat(measureLagAfter(6 * SECOND)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(index);
     assertThat(subscriptions.countLagging()).isOne();
 
     subscription.poll();
     assertThat(measureLagAfter(0)).isZero();
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(index + 1);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(index + 1);
     measureLagAfter(6 * SECOND);
     subscription.close();
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(Long.MAX_VALUE);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -173,7 +177,7 @@ final class SubscriptionsTest {
   void subscriptionThatWaitsForItsCursorIsNotLive() {
     subscriptions.open(new Subscription.Start.After(Frontier.EMPTY.advance(7, 1)), false);
 
-    assertThat(subscriptions.findLowestIndexFrom(0)).isEqualTo(Long.MAX_VALUE);
+    assertThat(subscriptions.findProtectedIndex()).isEqualTo(Long.MAX_VALUE);
 
     assertThat(measureLagAfter(0)).isEqualTo(Subscriptions.NO_LIVE_SUBSCRIPTION);
   }

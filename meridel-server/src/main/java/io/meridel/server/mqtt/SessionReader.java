@@ -16,6 +16,7 @@ import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.Subscriber;
 import io.meridel.server.session.Tasks;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
@@ -432,6 +433,11 @@ final class SessionReader implements Subscriber.Sink {
   @Override
   public String describeClient() {
     return "MQTT " + client.formatAddress();
+  }
+
+  @Override
+  public long getSubscriberId() {
+    return Ids.hashName(SessionPins.formatName(recorder.getKey()));
   }
 
   @Override

@@ -28,7 +28,6 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MIN_TLS_READ_BYTES = 4 * 1024;
   private static final int MAX_TLS_READ_BYTES = 256 * 1024;
 
-  private @Nullable FramePool framePool;
   private int maxFrameBytes;
   private int length;
   private int lengthByteCount;
@@ -44,11 +43,6 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Changes the limit for later frames, so that it can be small until a peer is authenticated. */
   public void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
-  }
-
-  /** Takes the buffers of later frames from {@code pool}. */
-  public void setFramePool(FramePool pool) {
-    framePool = pool;
   }
 
   public boolean hasPartialFrame() {
@@ -121,10 +115,7 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
       throw new MalformedDataException(
           "frame length " + Integer.toUnsignedString(length) + " is outside 1.." + maxFrameBytes);
     }
-    frame =
-        framePool == null
-            ? context.alloc().directBuffer(length, length)
-            : framePool.allocate(length);
+    frame = context.alloc().directBuffer(length, length);
   }
 
   /** Chooses the buffer of each socket read. */

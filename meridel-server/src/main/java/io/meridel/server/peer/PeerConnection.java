@@ -225,9 +225,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     remoteHello = hello;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
-    if (hello.lane() == Lane.BACKLOG) {
-      decoder.setFramePool(context.backlogFrames());
-    }
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
     }

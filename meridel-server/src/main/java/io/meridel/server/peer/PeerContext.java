@@ -2,7 +2,6 @@ package io.meridel.server.peer;
 
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
-import io.meridel.server.net.FramePool;
 import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.security.RevokedKeys;
@@ -23,7 +22,6 @@ record PeerContext(
     NodeLoop loop,
     Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
-    FramePool backlogFrames,
     TrafficCounters traffic,
     ThrottledLog warnings,
     RevokedKeys revokedKeys,

@@ -210,7 +210,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
             producer,
             permissions,
             new NativeRequests(
-                services, client, output, permissions, hello.user(), hello.version()));
+                services, client, output, permissions, hello.user(), producer, hello.version()));
     decoder.setMaxFrameBytes(ClientProtocol.computeMaxClientFrameBytes(config.messageLimits()));
     client.setIdleTimeout(
         ClientProtocol.IDLE_TIMEOUT_MILLIS,

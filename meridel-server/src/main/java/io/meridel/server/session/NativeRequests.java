@@ -7,6 +7,7 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
@@ -46,6 +47,7 @@ final class NativeRequests {
   private final Permissions permissions;
   private final int protocolVersion;
   private final String user;
+  private final long clientId;
   private final Executor executor;
   private final DurableRequests durables;
   private final GroupRequests groups;
@@ -63,13 +65,18 @@ final class NativeRequests {
   /** The frame that is being handled, whose size a request is charged by. */
   private ClientFrame currentFrame = NO_FRAME;
 
+  private long adviceCount;
+  private boolean operator;
+
   NativeRequests(
       SessionServices services,
       ClientChannel client,
       NativeOutput output,
       Permissions permissions,
       String user,
+      ProducerId producer,
       int protocolVersion) {
+    this.clientId = Ids.mix(producer.high(), producer.low());
     this.protocolVersion = protocolVersion;
     this.services = services;
     this.loop = services.getLoop();
@@ -86,10 +93,28 @@ final class NativeRequests {
             output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
     this.permissions = permissions;
     this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
+    Runnable stopAdvice =
+        services.moveAdvisor.addListener(reason -> executor.execute(() -> adviseMove(reason)));
+    var _ = client.getChannel().closeFuture().addListener(_ -> stopAdvice.run());
+  }
+
+  /**
+   * A client that does not keep up would only hold back the next server too. A new one first gets
+   * the time to show that it is an operator's, whose requests are meant for this server.
+   */
+  private void adviseMove(String reason) {
+    if (++adviceCount > 1
+        && !operator
+        && protocolVersion >= 2
+        && !client.isClosing()
+        && subscriptions.values().stream().allMatch(NativeSubscription::isReady)) {
+      output.send(new ServerFrame.Waiting(ClientProtocol.MOVE_ADVICE_ID, reason));
+    }
   }
 
   void handleFrame(ClientFrame frame) {
     currentFrame = frame;
+    operator |= frame instanceof ClientFrame.Admin || frame instanceof ClientFrame.GetStatus;
     dispatchFrame(frame);
     currentFrame = NO_FRAME;
   }
@@ -381,6 +406,7 @@ final class NativeRequests {
             unsentLimiter,
             batchWriter,
             request,
+            Ids.mix(clientId, request.id()),
             filters,
             protocolVersion >= 2,
             cause -> failRequest(request.id(), cause));

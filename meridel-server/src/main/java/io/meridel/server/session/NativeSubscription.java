@@ -30,6 +30,7 @@ final class NativeSubscription implements Subscriber.Sink {
       };
 
   private final long id;
+  private final long subscriberId;
   private final ClientChannel client;
   private final NativeOutput output;
   private final UnsentLimiter unsentLimiter;
@@ -54,10 +55,12 @@ final class NativeSubscription implements Subscriber.Sink {
       UnsentLimiter unsentLimiter,
       StripeWriter batchWriter,
       ClientFrame.Subscribe request,
+      long subscriberId,
       List<SubjectFilter> filters,
       boolean reportsWaits,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
+    this.subscriberId = subscriberId;
     this.acceptsGap = acceptsGap(request);
     this.reportsWaits = reportsWaits;
     this.client = client;
@@ -88,6 +91,11 @@ final class NativeSubscription implements Subscriber.Sink {
   @Override
   public String describeClient() {
     return client.formatAddress();
+  }
+
+  @Override
+  public long getSubscriberId() {
+    return subscriberId;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.meridel.server.session;
 
 import io.meridel.core.NodeListener;
-import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.Node;
 import io.meridel.core.retained.RetainedSnapshot;
@@ -27,16 +26,11 @@ final class PendingQueries implements NodeListener {
   /** The node has no notification for a newly received stream, so comparisons are polled. */
   private static final long COMPARISON_INTERVAL_MICROS = 50_000;
 
-  /** All clients of a restarted server ask whether they can return. */
-  private static final long STATUS_VALIDITY_MICROS = 500_000;
-
   private final NodeLoop loop;
   private final Set<BooleanSupplier> stabilityQueries = new LinkedHashSet<>();
   private final Set<BooleanSupplier> comparisons = new LinkedHashSet<>();
   private boolean stableAdvanced;
   private long nextComparisonMicros;
-  private @Nullable NodeStatus recentStatus;
-  private long statusExpiryMicros;
 
   PendingQueries(NodeLoop loop) {
     this.loop = loop;
@@ -141,15 +135,10 @@ final class PendingQueries implements NodeListener {
         "cursors in a request", cursors.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);
     return loop.call(
         node -> {
-          if (recentStatus == null || loop.getMonotonicMicros() >= statusExpiryMicros) {
-            recentStatus = node.getStatus();
-            statusExpiryMicros = loop.getMonotonicMicros() + STATUS_VALIDITY_MICROS;
-          }
-          if (!recentStatus.acceptingSends()
-              || !recentStatus.view().members().contains(currentServer)) {
+          if (!node.canTakeClientOf(currentServer)) {
             throw new SessionException(
                 ErrorCode.UNAVAILABLE,
-                "this server refuses sends, or the client's server is not in its view");
+                "this server refuses sends, lags, or is cut off from the client's server");
           }
           Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
           Frontier floor = earliest.getCursor();

@@ -41,6 +41,7 @@ public final class SessionServices implements AutoCloseable {
   final Set<SubscriptionLag> subscriptionLags = ConcurrentHashMap.newKeySet();
   final SubscriptionHub hub;
   final PendingQueries queries;
+  final MoveAdvisor moveAdvisor;
   final Supplier<CompletableFuture<String>> statusSource;
 
   private final NodeLoop loop;
@@ -91,6 +92,12 @@ public final class SessionServices implements AutoCloseable {
     loop.addCycleHook(hub::pollReaders);
     loop.addListener(queries);
     loop.addCycleHook(queries::retryQueries);
+    moveAdvisor = new MoveAdvisor(loop);
+    loop.addCycleHook(moveAdvisor::adviseClients);
+  }
+
+  public MoveAdvisor getMoveAdvisor() {
+    return moveAdvisor;
   }
 
   public NodeLoop getLoop() {

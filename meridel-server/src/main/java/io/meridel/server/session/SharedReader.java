@@ -46,6 +46,7 @@ final class SharedReader implements EventReader.Selector {
   }
 
   final EventReader events;
+  final ClientLags clientLags;
   private final Owner owner;
   private final SharedMatcher matcher;
   private final SubjectSummaries summaries;
@@ -65,6 +66,7 @@ final class SharedReader implements EventReader.Selector {
   /** No event of {@code subscription} is from a record before {@code startIndex}. */
   SharedReader(Subscription subscription, long startIndex, Resources resources, Owner owner) {
     this.owner = owner;
+    this.clientLags = new ClientLags(subscription);
     this.summaries = resources.summaries();
     this.nextIndex = startIndex;
     this.sampledIndex = startIndex;
@@ -133,6 +135,7 @@ final class SharedReader implements EventReader.Selector {
   void addFeed(Feed feed, Subscription.Position position) {
     SharedMatcher.Member member = new SharedMatcher.Member(feed, position);
     members.put(feed, member);
+    clientLags.addFeed();
     membersByCoveredEnd
         .computeIfAbsent(position.coveredEndIndex(), _ -> new ArrayList<>())
         .add(member);
@@ -141,6 +144,7 @@ final class SharedReader implements EventReader.Selector {
 
   void removeFeed(Feed feed) {
     members.remove(feed);
+    clientLags.removeFeed(feed);
   }
 
   void close() {

@@ -145,7 +145,7 @@ final class SharedReaders implements SharedReader.Owner {
   void reportLag(Feed feed, long lagMicros) {
     SharedReader reader = readersByFeed.get(feed);
     if (reader != null) {
-      reader.events.reportLag(lagMicros);
+      reader.clientLags.reportLag(feed, lagMicros);
     }
   }
 

@@ -5,6 +5,7 @@ import io.meridel.core.Subscription;
 import io.meridel.core.durable.SessionPins;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.SubjectFilter;
@@ -52,6 +53,9 @@ public final class Subscriber {
 
   private boolean closed;
 
+  /** The id by which the node lists it to its site peers. Only the node's thread uses it. */
+  private long attachedId = Ids.NONE;
+
   /** A protocol's end of a subscription. */
   public interface Sink {
     /** Returns whether it takes more. When that becomes true, it calls {@link #resume}. */
@@ -79,6 +83,11 @@ public final class Subscriber {
     /** Names the spill files of its session, or returns an empty string. Thread-safe. */
     default String getPinName() {
       return "";
+    }
+
+    /** Returns an id that the subscription has at every server, or {@link Ids#NONE}. */
+    default long getSubscriberId() {
+      return Ids.NONE;
     }
 
     /** Returns for how long a client that must send pings has sent nothing. Thread-safe. */
@@ -263,6 +272,7 @@ public final class Subscriber {
       detach();
       if (lease != null) {
         lease.releaseLease();
+        services.getLoop().execute(this::detachFromNode);
       }
       services.subscriptionLags.remove(lag);
       services.filters.release(filters.size());
@@ -279,6 +289,7 @@ public final class Subscriber {
             durableName,
             filters,
             withViews);
+    long subscriberId = sink.getSubscriberId();
     // The history floor may be just behind the start.
     services.hub.openFeed(
         feed,
@@ -287,7 +298,19 @@ public final class Subscriber {
           if (lease != null && !(start instanceof Subscription.Start.Latest)) {
             lease.renewAtNode(services.getLoop().getNode(), startCursor);
           }
+          if (lease != null
+              && attachedId == Ids.NONE
+              && subscriberId != Ids.NONE
+              && services.getLoop().getNode().attachSubscriber(subscriberId, startCursor)) {
+            attachedId = subscriberId;
+          }
         });
+  }
+
+  private void detachFromNode() {
+    if (attachedId != Ids.NONE) {
+      services.getLoop().getNode().detachSubscriber(attachedId);
+    }
   }
 
   private @Nullable Frontier findLaggingCursor() {

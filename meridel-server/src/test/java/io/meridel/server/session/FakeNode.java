@@ -179,8 +179,8 @@ public final class FakeNode {
                       new FakeSubscription((Subscription.Start) arguments[0]);
 
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
-                  case "renewCursorLease", "releaseCursorLease" -> null;
-                  case "coversLostMessage" -> false;
+                  case "renewCursorLease", "releaseCursorLease", "findMoveReason" -> null;
+                  case "coversLostMessage", "attachSubscriber" -> false;
                   case "compareTokens" ->
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
                   case "compactToken" -> arguments[0];

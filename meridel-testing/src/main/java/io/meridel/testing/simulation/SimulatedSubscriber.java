@@ -162,6 +162,10 @@ public final class SimulatedSubscriber {
     moveTo(server);
   }
 
+  private long getId() {
+    return Ids.hashName(history.getName());
+  }
+
   private void setCursor(Frontier cursor) {
     start = new Subscription.Start.After(cursor);
   }
@@ -183,6 +187,7 @@ public final class SimulatedSubscriber {
      */
     private boolean seesWholeViews;
 
+    private boolean attached;
     private boolean waiting;
     private boolean polling;
     private boolean closed;
@@ -194,6 +199,7 @@ public final class SimulatedSubscriber {
     void open() {
       if (!closed) {
         subscription = process.getNode().openSubscription(start, withViews);
+        attached = process.getNode().attachSubscriber(getId(), subscription.getCursor());
         process.addDeliveryHook(hook);
         pollEvents();
       }
@@ -206,6 +212,9 @@ public final class SimulatedSubscriber {
             if (subscription != null) {
               process.removeDeliveryHook(hook);
               subscription.close();
+            }
+            if (attached) {
+              process.getNode().detachSubscriber(getId());
             }
           });
     }

@@ -138,7 +138,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K32", message = "P6: site1-2 got \\d+ of \\d+ messages after 1000 ms")
   void slowSubscriberDelaysNoOtherSubscriberTenSecondsAfterTheHeal() {
     Scenario scenario = new Scenario(2, 2);
     Runnable heal = scenario.isolate(scenario.simulation.getSite(2));

@@ -4,7 +4,6 @@ import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,6 @@ class DurableFullSiteScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "pausefix-4", message = "the servers that refuse a deletion")
   void everyServerAcceptsADeletion() {
     assertThat(listRefusingServers()).as("the servers that refuse a deletion").isEmpty();
   }

@@ -8,7 +8,9 @@ import io.meridel.core.Subscription;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The rate at which a server of site 1 grants the backlog of site 2 follows its subscriber. */
+/**
+ * The rate at which a server of site 1 grants the backlog of site 2 follows the only subscriber.
+ */
 class GrantScenarioTest {
   @Test
   void subscriberThatFallsTenSecondsBehindStopsCounting() {
@@ -135,7 +137,7 @@ class GrantScenarioTest {
     final Runnable heal;
 
     Split(Settings settings) {
-      scenario = new Scenario(settings);
+      scenario = new Scenario(settings, candidate -> candidate.getName().equals("site1-1"));
       simulation = scenario.simulation;
       origin = scenario.getServer("site2-1");
       server = scenario.getServer("site1-1");

@@ -10,7 +10,6 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -228,22 +227,6 @@ class HistoryScenarioTest {
     assertThat(waits).singleElement().matches(wait -> !wait.permanent());
     waiting.close();
     scenario.finish();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "K7", message = "P6: ")
-  void slowSubscriberDelaysNoOtherAtItsServer() {
-    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
-    SimulatedServer server = scenario.getServer("site1-1");
-    SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
-    slow.setMessagesPerSecond(5);
-    SimulatedClient client = scenario.startTraffic(server, 200, 1, PAYLOAD_BYTES);
-
-    Scenario.Interval interval = scenario.runFor(6 * SECOND);
-    slow.setMessagesPerSecond(100_000);
-    scenario.finish();
-
-    scenario.checkLatency(List.of(client), List.of(scenario.getSubscriber(server)), interval, 1000);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class LoadedMerge {
       restoreActions.add(server.slowCpu(slowdownFactor));
       subscriber.setMessagesPerSecond(
           (long) (CAPACITY_TO_LOAD * MESSAGES_PER_SECOND / slowdownFactor));
+      subscriber.setReadAheadMicros(10 * MILLISECOND);
       subscriber.setListener(this::recordDelivery);
     }
 
@@ -114,6 +115,7 @@ final class LoadedMerge {
     this.splitMicros = splitMicros;
     Settings settings = Settings.createWideArea(siteCount, serverCount).limitBudget(16 << 20);
     settings.cpuModel = CPU_MODEL;
+    settings.cacheBytes = 8 << 20;
     settings.spaceCheckIntervalMicros = SECOND;
     scenario = new Scenario(settings);
     simulation = scenario.simulation;

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class LoadedMergeScenarioTest {
   @Test
   @Tag("long")
-  @EnabledIfSystemProperty(named = "meridel.scale", matches = "true")
   void mergeOfTwentyServersEndsWithinTwiceItsLimit() {
     checkMerge(new LoadedMerge(4, 20, 12 * SECOND));
   }

@@ -18,7 +18,9 @@ class PacingScenarioTest {
 
   @Test
   void subscriberThatStallsDuringMergeBecomesLiveAgain() {
-    Scenario scenario = new Scenario(2, 2);
+    Scenario scenario =
+        new Scenario(
+            Settings.createUniform(2, 2), candidate -> candidate.getName().equals("site1-1"));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber subscriber = scenario.getSubscriber(server);
     subscriber.setMessagesPerSecond(1000);

@@ -326,8 +326,8 @@ public sealed interface ClientFrame {
 
   /**
    * Asks whether a client of {@code currentServer} can move here without harm: this server accepts
-   * sends, has that one in its view, and has the history after {@code cursors}. {@code Done} or
-   * {@code UNAVAILABLE} follows.
+   * sends, does not lag, has that one in its view or as a live site peer, and has the history after
+   * {@code cursors}. {@code Done} or {@code UNAVAILABLE} follows.
    */
   @Tag(50)
   record CheckMove(long id, String currentServer, List<Frontier> cursors) implements ClientFrame {

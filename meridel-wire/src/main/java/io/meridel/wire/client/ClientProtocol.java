@@ -22,6 +22,12 @@ public final class ClientProtocol {
   /** The bound on the subjects of a frontier query, and so on the retained messages of a run. */
   public static final int MAX_QUERY_SUBJECTS = 4096;
 
+  /**
+   * No request has this id. A {@link ServerFrame.Waiting} with it advises the client to move to a
+   * server that accepts its {@link ClientFrame.CheckMove}. A client may ignore that.
+   */
+  public static final long MOVE_ADVICE_ID = 0;
+
   public static final int LENGTH_PREFIX_BYTES = Integer.BYTES;
 
   /** The bound on the first frame, which comes before authentication. */

@@ -10,10 +10,16 @@ import java.util.function.ToIntFunction;
  * @param subscriberLagMillis the lag of the slowest live subscriber behind its server. A site has
  *     the one that half of its servers reach, and a view the one that half of its sites reach.
  * @param producerRate kibibytes a second of the heaviest producers; aggregated by the maximum
+ * @param grantBasis of a server or a site, what its grant follows
  */
 public record LoadReport(
-    Lags lags, List<SlowSource> slowSources, int subscriberLagMillis, int producerRate) {
-  public static final LoadReport IDLE = new LoadReport(new Lags(0, 0, 0, 0), List.of(), 0, 0);
+    Lags lags,
+    List<SlowSource> slowSources,
+    int subscriberLagMillis,
+    int producerRate,
+    GrantBasis grantBasis) {
+  public static final LoadReport IDLE =
+      new LoadReport(new Lags(0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER);
 
   /**
    * The delays of the live messages from a set of sites.
@@ -39,7 +45,8 @@ public record LoadReport(
             .map(source -> new SlowSource(source, aggregateServerLags(listLags(servers, source))))
             .toList(),
         selectCommon(servers, LoadReport::subscriberLagMillis),
-        selectHighest(servers, LoadReport::producerRate, 1));
+        selectHighest(servers, LoadReport::producerRate, 1),
+        GrantBasis.aggregate(servers.stream().map(LoadReport::grantBasis).toList()));
   }
 
   /**
@@ -59,7 +66,8 @@ public record LoadReport(
             selectHighest(lags, Lags::queueLagMillis, Math.max(1, sites.size() / 2 - 1))),
         List.of(),
         selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
-        selectHighest(sites, LoadReport::producerRate, 1));
+        selectHighest(sites, LoadReport::producerRate, 1),
+        GrantBasis.NO_SUBSCRIBER);
   }
 
   /** Returns the delivery lag of the slowest source. */

@@ -15,18 +15,10 @@ public sealed interface MembershipFrame extends PeerFrame {
     ProgressDelta progress();
   }
 
-  /** Whether a server has live subscribers, and whether they all keep up. */
-  enum SubscriberState {
-    NONE,
-    PROMPT,
-    LATE
-  }
-
   /**
    * A server's own progress, for the leaders of its site and for neighbours that are not ready.
    *
    * @param meanWaitMillis the recent mean wait for the sender's protocol thread or disk
-   * @param subscribers the state of its slowest live subscriber
    * @param reachabilityDigest the digest of the last {@link Reachability} from the sender's leader
    */
   @Tag(16)
@@ -37,7 +29,6 @@ public sealed interface MembershipFrame extends PeerFrame {
       long rosterDigest,
       LoadReport load,
       int meanWaitMillis,
-      SubscriberState subscribers,
       int reachabilityDigest,
       ProgressDelta progress)
       implements Report {}

@@ -6,45 +6,51 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks a client's first server, on a connection of its own, whether the client can move back there.
- */
-final class FailbackProbe {
-  private static final System.Logger LOGGER = System.getLogger(FailbackProbe.class.getName());
+/** Asks another server, on a connection of its own, whether the client can move there. */
+final class MoveProbe {
+  private static final System.Logger LOGGER = System.getLogger(MoveProbe.class.getName());
 
   private final ClientOptions options;
-  private final ServerAddress firstServer;
+  private final AtomicInteger runningCount = new AtomicInteger();
   private volatile @Nullable Connection connection;
 
-  FailbackProbe(ClientOptions options, ServerAddress firstServer) {
-    this.firstServer = firstServer;
+  MoveProbe(ClientOptions options) {
     this.options = options;
   }
 
   /** Ends any earlier probe, and starts one on a new thread, which runs {@code onAccepted}. */
   void startProbe(
+      ServerAddress target,
       ClientFrame.Hello hello,
       String currentServer,
       Supplier<List<Frontier>> cursors,
       Runnable onAccepted) {
     cancelProbe();
+    runningCount.incrementAndGet();
     options
         .threadFactory
         .newThread(
             () -> {
               try {
-                if (runProbe(hello, currentServer, cursors)) {
+                if (runProbe(target, hello, currentServer, cursors)) {
                   onAccepted.run();
                 }
               } catch (IOException | RuntimeException e) {
-                firstServer.recordFailure();
-                LOGGER.log(System.Logger.Level.DEBUG, "the probe of the first server failed", e);
+                target.recordFailure();
+                LOGGER.log(System.Logger.Level.DEBUG, "the probe of " + target + " failed", e);
+              } finally {
+                runningCount.decrementAndGet();
               }
             })
         .start();
+  }
+
+  boolean isProbing() {
+    return runningCount.get() > 0;
   }
 
   void cancelProbe() {
@@ -55,12 +61,15 @@ final class FailbackProbe {
   }
 
   private boolean runProbe(
-      ClientFrame.Hello hello, String currentServer, Supplier<List<Frontier>> cursors)
+      ServerAddress target,
+      ClientFrame.Hello hello,
+      String currentServer,
+      Supplier<List<Frontier>> cursors)
       throws IOException {
     Connection probe = new Connection();
     connection = probe;
     try {
-      probe.open(firstServer.resolve(), options.sslEngineFactory, hello);
+      probe.open(target.resolve(), options.sslEngineFactory, hello);
       List<Frontier> remaining = cursors.get();
       do {
         int count = Math.min(remaining.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);

@@ -1,0 +1,68 @@
+package io.meridel.core.delivery;
+
+import io.meridel.core.runtime.Context;
+import io.meridel.core.stream.StreamState;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Attributes the time in which backlog is known and not delivered to what delivery waits for. */
+final class BacklogWaits {
+  /**
+   * Of several streams, the one with the first reason counts, since the others may depend on it.
+   */
+  enum Reason {
+    /** Backlog is deliverable, and waits for its slice of the protocol thread. */
+    THREAD,
+
+    /** The history of a subscriber leaves no space. */
+    SUBSCRIBER,
+
+    /** This server's own grant, which follows its subscribers and its live traffic. */
+    WINDOW,
+
+    /** The grant of other servers. */
+    GRANT,
+
+    /** A sync here or of the second copy, a read of headers, or free space for records. */
+    DISK,
+
+    /** The next batch has not arrived. */
+    RANGE
+  }
+
+  private final Map<Reason, Long> microsByReason = new EnumMap<>(Reason.class);
+
+  /** Returns what the next batch of {@code stream} waits for. */
+  static Reason findReason(StreamState stream, DeliveryRule.@Nullable BlockReason blockReason) {
+    long appended = stream.getDeliveryAppended();
+    return switch (blockReason) {
+      case null ->
+          stream.getKnown() > appended && stream.getReceived() <= appended
+              ? Reason.RANGE
+              : Reason.DISK;
+      case DeliveryRule.Paced _ when stream.getDurable() <= appended -> Reason.DISK;
+      case DeliveryRule.Paced _ -> stream.getGranted() > appended ? Reason.GRANT : Reason.WINDOW;
+      case DeliveryRule.NoSecondCopy _ -> Reason.DISK;
+      default -> Reason.RANGE;
+    };
+  }
+
+  void addWait(Reason reason, long micros) {
+    microsByReason.merge(reason, micros, Long::sum);
+  }
+
+  Map<String, Long> createStatus() {
+    return Arrays.stream(Reason.values())
+        .collect(
+            Collectors.toMap(
+                reason -> reason.name().toLowerCase(Locale.ROOT),
+                reason -> microsByReason.getOrDefault(reason, 0L) / Context.MILLISECOND,
+                Long::sum,
+                TreeMap::new));
+  }
+}

@@ -1,0 +1,85 @@
+package io.meridel.core.membership;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Ids;
+import io.meridel.wire.peer.GrantBasis;
+import io.meridel.wire.peer.ServerState;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the clients of this server would be better off at a site peer, and whether it
+ * takes those of another server. A server that would send its own clients away takes none.
+ */
+public final class ClientPlacement {
+  /** Clients leave a nearly full log while it still takes their sends and delivers to them. */
+  private static final int LOW_FREE_PERMILLE = 200;
+
+  private static final int HIGH_FREE_PERMILLE = 2 * LOW_FREE_PERMILLE;
+
+  private final Context context;
+  private final Links links;
+  private final CurrentView view;
+  private final Election election;
+  private final ProgressExchange exchange;
+
+  public ClientPlacement(
+      Context context,
+      Links links,
+      CurrentView view,
+      Election election,
+      ProgressExchange exchange) {
+    this.context = context;
+    this.links = links;
+    this.view = view;
+    this.election = election;
+    this.exchange = exchange;
+  }
+
+  /** Returns why clients should move to a site peer, or null if they should stay. */
+  public @Nullable String findMoveReason() {
+    int freePermille = links.getState(context.getSelfId()).freePermille();
+    if (isLagging() && hasHealthyPeer(_ -> true)) {
+      return "the server lags behind its site";
+    }
+    if (freePermille == 0 && hasHealthyPeer(_ -> true)) {
+      return "the server is leaving, or its log is full";
+    }
+    return freePermille < LOW_FREE_PERMILLE && hasHealthyPeer(free -> free >= HIGH_FREE_PERMILLE)
+        ? "the log of the server is nearly full"
+        : null;
+  }
+
+  /** Returns whether a client of {@code server} gains from a move here, and crosses no split. */
+  public boolean canTakeClientOf(String server) {
+    long id = Ids.hashName(server);
+    Peer peer = links.find(id);
+    return (view.contains(id) || (peer != null && peer.isLocal() && peer.isLive()))
+        && !isLagging()
+        && findMoveReason() == null;
+  }
+
+  /** The lag of a single subscriber may be that of its app. */
+  private boolean isLagging() {
+    ServerState state = links.getState(context.getSelfId());
+    GrantBasis basis = context.getLoad().getGrantBasis();
+    return basis == GrantBasis.BLOCKED
+        || (basis == GrantBasis.SEVERAL_SUBSCRIBERS
+            && context.getLoad().getPacingLagMicros() >= OutlierDetector.MIN_OUTLIER_DELAY_MICROS)
+        || ((state.ejected() || election.isCatchingUp())
+            && exchange.getLagMicros() >= OutlierDetector.MIN_OUTLIER_DELAY_MICROS);
+  }
+
+  /** A follower that is in sync with nobody is catching up itself. */
+  private boolean hasHealthyPeer(IntPredicate acceptsFreePermille) {
+    return links.getLiveSitePeers().stream()
+        .anyMatch(
+            peer ->
+                Links.isFit(peer)
+                    && (peer.isLeader() || !peer.getState().singleton())
+                    && acceptsFreePermille.test(peer.getState().freePermille()));
+  }
+}

@@ -1,0 +1,113 @@
+package io.meridel.core.retention;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.wire.peer.RetentionFrame;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The subscribers of this server, by ids that stay the same at any server. It lists them to its
+ * site peers, whose {@link HistoryLeases} keep their history if it fails. Two of those, its
+ * <em>holders</em>, keep it for longer.
+ */
+public final class AttachedSubscribers {
+  private static final int HOLDER_COUNT = 2;
+
+  /** Limits the lists of a server whose subscribers change all the time to about 1 MB/s. */
+  private static final long MICROS_PER_LISTED_ID = 10;
+
+  /** Bounds a frame to 150 KB. A subscriber beyond it does not extend a lease. */
+  private static final int MAX_LISTED_COUNT = 16_384;
+
+  /** A frame can be lost when the epoch of its link ends. */
+  private record Recipient(Peer peer, long epoch, boolean holder) {}
+
+  private final Context context;
+  private final Links links;
+
+  /** A client's old connection can end after its new one has begun. */
+  private final Map<Long, Integer> attachmentCountsById = new LinkedHashMap<>();
+
+  private final Set<Peer> duePeers = new LinkedHashSet<>();
+  private List<Recipient> recipients = List.of();
+  private boolean changed;
+  private long checkedAtMicros;
+  private long sentAtMicros;
+
+  public AttachedSubscribers(Context context, Links links) {
+    this.context = context;
+    this.links = links;
+  }
+
+  /** Notes a subscriber for which this server has the history. */
+  public void addSubscriber(long id) {
+    changed |= attachmentCountsById.merge(id, 1, Integer::sum) == 1;
+  }
+
+  public void removeSubscriber(long id) {
+    changed |=
+        attachmentCountsById.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1)
+            == null;
+  }
+
+  boolean contains(long id) {
+    return attachmentCountsById.containsKey(id);
+  }
+
+  void onQuery(Peer sender) {
+    duePeers.add(sender);
+  }
+
+  void tick() {
+    long intervalMicros =
+        Timing.RETRY_INTERVAL_MICROS
+            + MICROS_PER_LISTED_ID * attachmentCountsById.size() * recipients.size();
+    if (context.getAge(checkedAtMicros) >= intervalMicros) {
+      checkedAtMicros = context.getNow();
+      updateRecipients();
+    }
+    if (duePeers.isEmpty()) {
+      return;
+    }
+    List<Long> ids = attachmentCountsById.keySet().stream().limit(MAX_LISTED_COUNT).toList();
+    for (Peer peer : duePeers) {
+      boolean holder = recipients.contains(new Recipient(peer, peer.getEpoch(), true));
+      peer.send(new RetentionFrame.SubscriberList(holder, ids));
+    }
+    duePeers.clear();
+  }
+
+  private void updateRecipients() {
+    List<Recipient> selected = attachmentCountsById.isEmpty() ? List.of() : selectRecipients();
+    if (changed || context.getAge(sentAtMicros) >= Timing.LEASE_DURATION_MICROS) {
+      changed = false;
+      sentAtMicros = context.getNow();
+      recipients.forEach(recipient -> duePeers.add(recipient.peer()));
+    }
+    selected.stream()
+        .filter(recipient -> !recipients.contains(recipient))
+        .forEach(recipient -> duePeers.add(recipient.peer()));
+    recipients = selected;
+  }
+
+  /** The holders are the next peers in the ring of ids, of those that clients would move to. */
+  private List<Recipient> selectRecipients() {
+    List<Peer> peers =
+        links.getLiveSitePeers().stream()
+            .sorted(
+                Comparator.comparing((Peer peer) -> !Links.isFit(peer))
+                    .thenComparing(
+                        peer -> peer.getId() - context.getSelfId(), Long::compareUnsigned))
+            .toList();
+    return peers.stream()
+        .map(peer -> new Recipient(peer, peer.getEpoch(), peers.indexOf(peer) < HOLDER_COUNT))
+        .toList();
+  }
+}
