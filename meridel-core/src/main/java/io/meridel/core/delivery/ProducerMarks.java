@@ -26,7 +26,9 @@ final class ProducerMarks {
    * were delivered earlier, or an empty list if none was.
    */
   List<Integer> raiseMarks(List<ProducerRun> producerRuns, String site) {
-    ProducerRuns.Cursor run = ProducerRuns.copyOf(producerRuns).createCursor();
+    ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
+    log.prefetchProducerMarks(runs);
+    ProducerRuns.Cursor run = runs.createCursor();
     List<Integer> duplicateCounts = List.of();
     for (int index = 0; run.advance(); index++) {
       long firstSequence = run.getFirstSequence();

@@ -9,6 +9,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
+import io.meridel.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class Journal {
   private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
   private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
   private final ExposureTimes exposureTimes = new ExposureTimes();
+  private final WireWriter writer = new WireWriter();
   private JournalPosition head = JournalPosition.INITIAL;
   private volatile JournalPosition durableHead = JournalPosition.INITIAL;
   private long durableEnd;
@@ -133,7 +135,9 @@ public final class Journal {
   public void append(JournalRecord.Event event, Runnable onDurable) {
     long index = context.getLog().getJournalEnd();
     JournalRecord record = new JournalRecord(head, event);
-    context.getLog().appendJournal(JournalRecord.CODEC.encode(record));
+    writer.clear();
+    JournalRecord.CODEC.write(writer, record);
+    context.getLog().appendJournal(writer.toByteArray());
     cache[(int) (index % CACHE_SIZE)] = new CachedRecord(index, record);
     advanceHead(index, event);
     JournalPosition position = head;

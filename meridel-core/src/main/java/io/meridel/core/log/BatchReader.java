@@ -3,10 +3,8 @@ package io.meridel.core.log;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * serving a backlog does not evict live traffic.
  */
 final class BatchReader {
-  private static final int HEADER_HEAP_BYTES = 512;
-
   private static final int MAX_READ_AHEAD_BYTES = 128 << 10;
   private static final int MAX_READ_AHEAD_BATCHES = 64;
 
@@ -30,18 +26,10 @@ final class BatchReader {
 
   private final Disk disk;
   private final Catalog catalog;
-  private final long maxRecentBytes;
-
-  /** Payloads are outside the heap, and the headers of small batches can outweigh them. */
-  private final long maxRecentHeapBytes;
-
-  private final LinkedHashMap<BatchLocation, Recent> recent = new LinkedHashMap<>();
+  private final RecentBatches recent;
+  private final long readAheadBytes;
   private final LruCache<BatchLocation, Batch> loaded;
   private final Map<BatchLocation, List<Consumer<@Nullable Batch>>> waiting = new HashMap<>();
-  private long recentBytes;
-  private long recentHeapBytes;
-
-  private record Recent(Batch batch, long position) {}
 
   /** Owns a reference to {@code batch}, which is null until it is read. */
   private static final class BatchRead {
@@ -64,37 +52,17 @@ final class BatchReader {
     }
   }
 
-  BatchReader(Disk disk, Catalog catalog, LogConfig config) {
+  BatchReader(Disk disk, Catalog catalog, RecentBatches recent, LogConfig config) {
     this.disk = disk;
     this.catalog = catalog;
-    maxRecentBytes = config.cacheBytes();
-    maxRecentHeapBytes = config.cacheBytes() / 8;
+    this.recent = recent;
+    readAheadBytes = Math.min(MAX_READ_AHEAD_BYTES, config.cacheBytes() / READ_AHEAD_CACHE_DIVISOR);
     loaded =
         new LruCache<>(
             config.computeReadCacheBytes(), BatchReader::weigh, batch -> batch.bytes().release());
   }
 
-  /** Caches a batch that was appended up to {@code position}. */
-  void addRecent(BatchLocation location, Batch batch, long position) {
-    batch.bytes().retain();
-    recent.put(location, new Recent(batch, position));
-    recentBytes += weigh(batch);
-    recentHeapBytes += estimateHeapBytes(batch);
-  }
-
-  /** Shrinks the cache to its bound, except for batches that are not in their files yet. */
-  void evictRecent(long writtenPosition) {
-    while ((recentBytes > maxRecentBytes || recentHeapBytes > maxRecentHeapBytes)
-        && recent.firstEntry().getValue().position() <= writtenPosition) {
-      Batch batch = recent.pollFirstEntry().getValue().batch();
-      recentBytes -= weigh(batch);
-      recentHeapBytes -= estimateHeapBytes(batch);
-      batch.bytes().release();
-    }
-  }
-
   void releaseCaches() {
-    recent.values().forEach(entry -> entry.batch().bytes().release());
     recent.clear();
     loaded.clear();
   }
@@ -239,8 +207,8 @@ final class BatchReader {
   }
 
   private @Nullable Batch getCached(BatchLocation location) {
-    Recent entry = recent.get(location);
-    return entry != null ? entry.batch() : loaded.get(location);
+    Batch appended = recent.findBatch(location);
+    return appended != null ? appended : loaded.get(location);
   }
 
   private void startRead(BatchLocation first) {
@@ -268,7 +236,7 @@ final class BatchReader {
    */
   private List<BatchLocation> selectReadAhead(BatchLocation first) {
     List<BatchLocation> locations = new ArrayList<>();
-    long remainingBytes = Math.min(MAX_READ_AHEAD_BYTES, maxRecentBytes / READ_AHEAD_CACHE_DIVISOR);
+    long remainingBytes = readAheadBytes;
     BatchLocation next = first;
     do {
       locations.add(next);
@@ -295,11 +263,6 @@ final class BatchReader {
   }
 
   private static long weigh(Batch batch) {
-    return batch.bytes().size() + estimateHeapBytes(batch);
-  }
-
-  private static long estimateHeapBytes(Batch batch) {
-    return HEADER_HEAP_BYTES
-        + (long) ProducerRuns.HEAP_BYTES_PER_RUN * batch.header().runs().size();
+    return batch.bytes().size() + RecentBatches.estimateHeapBytes(batch);
   }
 }

@@ -9,11 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds readable batches in the whole log, and tracks and reports the damaged ones. */
 final class Catalog {
   private final Disk disk;
+  private final RecentBatches recent;
   private final Tail tail;
   private final CheckpointedIndex index;
 
@@ -22,6 +24,7 @@ final class Catalog {
 
   private final RangeIndex.Resolver<BatchLocation, BatchLocation> undamagedFilter =
       location -> isDamaged(location) ? null : location;
+  private final Predicate<BatchLocation> undamagedTest = location -> !isDamaged(location);
   private List<Finding> findings = new ArrayList<>();
   private List<String> unidentifiedFindings = new ArrayList<>();
   private Log.@Nullable Listener listener;
@@ -30,8 +33,9 @@ final class Catalog {
 
   private record Finding(StreamRange range, String description) {}
 
-  Catalog(Disk disk, Tail tail, CheckpointedIndex index) {
+  Catalog(Disk disk, RecentBatches recent, Tail tail, CheckpointedIndex index) {
     this.disk = disk;
+    this.recent = recent;
     this.tail = tail;
     this.index = index;
   }
@@ -43,8 +47,9 @@ final class Catalog {
   }
 
   @Nullable BatchLocation findBatch(long stream, long sequence) {
-    BatchLocation recent = tail.findBatch(stream, sequence, undamagedFilter);
-    return recent != null ? recent : index.findBatch(stream, sequence, undamagedFilter);
+    BatchLocation location = recent.findLocation(stream, sequence, undamagedTest);
+    location = location != null ? location : tail.findBatch(stream, sequence, undamagedFilter);
+    return location != null ? location : index.findBatch(stream, sequence, undamagedFilter);
   }
 
   /** Returns the file that holds {@code segment}, unless it is freed. */
@@ -59,7 +64,13 @@ final class Catalog {
     return exists && fileName.equals(getFileName(segment));
   }
 
-  void forgetReplacedFiles() {
+  /** Forgets the cached batches and the damage of the files that {@code change} has dropped. */
+  void forgetReplacedFiles(ManifestStore.Change change) {
+    for (SegmentSummary removed : change.removed()) {
+      if (change.garbage().containsKey(removed.formatFileName())) {
+        recent.removeSegment(removed.id());
+      }
+    }
     damageBySegment
         .entrySet()
         .removeIf(entry -> !isCurrent(entry.getKey(), entry.getValue().fileName()));

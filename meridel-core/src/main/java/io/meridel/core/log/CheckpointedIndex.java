@@ -4,8 +4,8 @@ import io.meridel.core.log.IndexFiles.BlockReference;
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointedIndex {
   /** Decoded entries occupy about this many times their size on disk. */
-  private static final int BATCH_EXPANSION = 5;
+  private static final int BATCH_EXPANSION = 4;
 
   private static final int MAX_REBUILT_SEGMENTS = 2;
 
@@ -42,6 +42,9 @@ final class CheckpointedIndex {
   private final RangeIndex<SegmentSummary> segmentsByRange = new RangeIndex<>();
   private final LruCache<BlockKey, Block> blockCache;
 
+  /** Journal records are many times larger than the locations, which they must not evict. */
+  private final LruCache<BlockKey, Block> journalCache;
+
   /** Serves lookups for damaged indexes until they are rewritten. */
   private final LruCache<BlockKey, Block> rebuiltCache =
       new LruCache<>(MAX_REBUILT_SEGMENTS, _ -> 1);
@@ -55,14 +58,15 @@ final class CheckpointedIndex {
   private record Miss(
       BlockKey key, @Nullable BlockReference reference, Supplier<Optional<Block>> reader) {}
 
-  private record BlockKey(long indexId, long offset) {}
+  private record BlockKey(long indexId, long offset, boolean isJournal) {}
 
   /** A decoded directory, which has only {@code children}, or decoded content. */
   private record Block(
       RangeIndex<BlockReference> children,
       RangeIndex<BatchLocation> batches,
       Map<Long, byte[]> journal,
-      long weight) {}
+      long weight,
+      boolean isRebuilt) {}
 
   CheckpointedIndex(IndexFiles files, long cacheBytes, LongConsumer damagedIndexListener) {
     this.files = files;
@@ -70,6 +74,7 @@ final class CheckpointedIndex {
     this.readAheadBytes = Math.min(MAX_READ_AHEAD_BYTES, cacheBytes / READ_AHEAD_CACHE_DIVISOR);
     this.damagedIndexListener = damagedIndexListener;
     blockCache = new LruCache<>(cacheBytes, Block::weight);
+    journalCache = new LruCache<>(cacheBytes, Block::weight);
   }
 
   void update(List<SegmentSummary> removed, List<SegmentSummary> added) {
@@ -109,18 +114,20 @@ final class CheckpointedIndex {
         range,
         summary -> {
           Block directory = getDirectory(summary);
-          // Each damaged block stands for the whole rebuilt index, so locations can repeat.
-          Set<BatchLocation> locations = new LinkedHashSet<>();
-          directory.batches().forEachIntersecting(range, locations::add);
+          List<Block> blocks = new ArrayList<>(List.of(directory));
           directory
               .children()
-              .forEachIntersecting(
-                  range,
-                  child ->
-                      getBlock(summary, child)
-                          .batches()
-                          .forEachIntersecting(range, locations::add));
-          locations.forEach(visitor);
+              .forEachIntersecting(range, child -> blocks.add(getBlock(summary, child)));
+          // Each damaged block stands for the whole rebuilt index, so locations can repeat.
+          Set<BatchLocation> visited =
+              blocks.stream().anyMatch(Block::isRebuilt) ? new HashSet<>() : null;
+          Consumer<BatchLocation> distinctVisitor =
+              location -> {
+                if (visited == null || visited.add(location)) {
+                  visitor.accept(location);
+                }
+              };
+          blocks.forEach(block -> block.batches().forEachIntersecting(range, distinctVisitor));
         });
   }
 
@@ -200,7 +207,7 @@ final class CheckpointedIndex {
       }
     }
     blocks.put(getDirectoryKey(summary), toBlock(directory, summary));
-    return () -> blocks.forEach(blockCache::put);
+    return () -> blocks.forEach((key, block) -> selectCache(key).put(key, block));
   }
 
   private List<Miss> listMisses(StreamRange range) {
@@ -220,7 +227,7 @@ final class CheckpointedIndex {
                   range,
                   child -> {
                     BlockKey key = getKey(summary, child);
-                    if (blockCache.get(key) == null) {
+                    if (selectCache(key).get(key) == null) {
                       misses.add(new Miss(key, child, () -> readBlock(summary, child)));
                     }
                   });
@@ -255,7 +262,7 @@ final class CheckpointedIndex {
           Disk.Queue.READ,
           miss.reader(),
           loaded -> {
-            loaded.ifPresent(block -> blockCache.put(miss.key(), block));
+            loaded.ifPresent(block -> selectCache(miss.key()).put(miss.key(), block));
             prefetchCallbacks.remove(miss.key());
             callbacks.forEach(Runnable::run);
           });
@@ -286,13 +293,13 @@ final class CheckpointedIndex {
   }
 
   private Block getCached(SegmentSummary summary, BlockKey key, Supplier<Optional<Block>> reader) {
-    Block block = blockCache.get(key);
+    Block block = selectCache(key).get(key);
     if (block == null) {
       block = reader.get().orElse(null);
       if (block == null) {
         return getRebuilt(summary);
       }
-      blockCache.put(key, block);
+      selectCache(key).put(key, block);
     }
     return block;
   }
@@ -303,14 +310,14 @@ final class CheckpointedIndex {
 
   private Optional<Block> readBlock(SegmentSummary summary, BlockReference reference) {
     return Optional.ofNullable(files.readBlock(summary, reference))
-        .map(read -> toBlock(read, reference.length()));
+        .map(read -> toBlock(read, reference.length(), false));
   }
 
   private Block getRebuilt(SegmentSummary summary) {
     BlockKey key = getDirectoryKey(summary);
     Block block = rebuiltCache.get(key);
     if (block == null) {
-      block = toBlock(load(summary), 0);
+      block = toBlock(load(summary), 0, true);
       rebuiltCache.put(key, block);
     }
     return block;
@@ -324,23 +331,30 @@ final class CheckpointedIndex {
     return loaded.content();
   }
 
+  private LruCache<BlockKey, Block> selectCache(BlockKey key) {
+    return key.isJournal() ? journalCache : blockCache;
+  }
+
   private static BlockKey getKey(SegmentSummary summary, BlockReference reference) {
-    return new BlockKey(summary.index().id(), reference.offset());
+    return new BlockKey(
+        summary.index().id(),
+        reference.offset(),
+        reference.range().stream() == IndexFiles.JOURNAL_STREAM);
   }
 
   private static BlockKey getDirectoryKey(SegmentSummary summary) {
     SegmentSummary.Index index = summary.index();
-    return new BlockKey(index.id(), index.fileBytes() - index.directoryBytes());
+    return new BlockKey(index.id(), index.fileBytes() - index.directoryBytes(), false);
   }
 
   private static Block toBlock(IndexFiles.Directory directory, SegmentSummary summary) {
     RangeIndex<BlockReference> children = new RangeIndex<>();
     directory.blocks().forEach(child -> addRange(children, child.range(), child.offset(), child));
     long weight = (long) BATCH_EXPANSION * summary.index().directoryBytes() + 512;
-    return new Block(children, new RangeIndex<>(), Map.of(), weight);
+    return new Block(children, new RangeIndex<>(), Map.of(), weight, false);
   }
 
-  private static Block toBlock(SegmentContent content, int encodedBytes) {
+  private static Block toBlock(SegmentContent content, int encodedBytes, boolean isRebuilt) {
     RangeIndex<BatchLocation> batches = new RangeIndex<>();
     content.batches().forEach(location -> RangeIndex.addBatch(batches, location));
     Map<Long, byte[]> journal = new HashMap<>();
@@ -349,7 +363,7 @@ final class CheckpointedIndex {
         journal.isEmpty()
             ? (long) BATCH_EXPANSION * encodedBytes
             : encodedBytes + 80L * journal.size();
-    return new Block(new RangeIndex<>(), batches, journal, weight + 512);
+    return new Block(new RangeIndex<>(), batches, journal, weight + 512, isRebuilt);
   }
 
   private static <T> void addRange(RangeIndex<T> index, StreamRange range, long priority, T value) {

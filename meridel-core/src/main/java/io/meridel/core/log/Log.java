@@ -6,6 +6,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRuns;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -75,9 +76,7 @@ public interface Log extends StreamArchive {
   boolean prefetchJournal(long index, Runnable callback);
 
   /** Like {@link #prefetchJournal}, for {@link #findBatch}. */
-  default boolean prefetchLocation(long stream, long sequence, Runnable callback) {
-    return prefetchLocations(new StreamRange(stream, sequence, sequence), callback);
-  }
+  boolean prefetchLocation(long stream, long sequence, Runnable callback);
 
   /** Like {@link #prefetchJournal}, for {@link #forEachBatch}. */
   boolean prefetchLocations(StreamRange range, Runnable callback);
@@ -114,6 +113,9 @@ public interface Log extends StreamArchive {
    * journal must imply it.
    */
   long raiseProducerMark(long high, long low, long sequence);
+
+  /** Loads the marks of {@code runs} into the processor's cache, with the misses overlapping. */
+  void prefetchProducerMarks(ProducerRuns runs);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */
   default long getProducerMark(ProducerId producer) {

@@ -8,8 +8,9 @@ package io.meridel.core.log;
  * @param budgetBytes the initial limit on the size of all files
  * @param maxSegmentBytes the upper limit on the segment size, which is otherwise 1/128 of the
  *     budget and at least 1 MiB
- * @param cacheBytes the size of the cache of recently appended batches. Batches read from disk and
- *     index blocks each have a cache of a quarter of this size, at most 32 MiB.
+ * @param cacheBytes the size of the cache of recently appended batches. Batches read from disk,
+ *     their locations and journal records each have a cache of a quarter of this size, at most 32
+ *     MiB.
  * @param checkpointRecordCount the number of records, or of changed producer marks, at which a
  *     checkpoint is due. It is also the number of cached producer marks.
  */

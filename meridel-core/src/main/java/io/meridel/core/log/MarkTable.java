@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRuns;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,6 +43,10 @@ final class MarkTable {
   private int dirtyCount;
   private long capturedCount;
 
+  /** Keeps the compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
   /**
    * Clients choose their ids, so {@code hashSeed} must be a value that they cannot predict. At most
    * twice {@code cachedMarkCount} unchanged marks stay in memory.
@@ -67,6 +72,16 @@ final class MarkTable {
       }
     }
     return previous;
+  }
+
+  /** No branch depends on these loads, so the processor runs several at a time. */
+  void prefetchMarks(ProducerRuns producerRuns) {
+    long sum = 0;
+    for (ProducerRuns.Cursor run = producerRuns.createCursor(); run.advance(); ) {
+      int offset = FIELD_COUNT * hashId(slotCount, run.getProducerHigh(), run.getProducerLow());
+      sum += slots[offset + HIGH] + slots[offset + MARK];
+    }
+    prefetchedSum = sum;
   }
 
   int getDirtyCount() {
@@ -161,13 +176,17 @@ final class MarkTable {
 
   /** Returns the producer's slot, or the empty slot that it would take. */
   private int findSlot(long[] table, int tableSlotCount, long high, long low) {
-    long hash = mixBits(mixBits(high ^ hashSeed) ^ low) * GOLDEN_RATIO;
-    int slot = (int) Math.unsignedMultiplyHigh(hash, tableSlotCount);
+    int slot = hashId(tableSlotCount, high, low);
     while (table[slot * FIELD_COUNT + MARK] != 0
         && (table[slot * FIELD_COUNT + HIGH] != high || table[slot * FIELD_COUNT + LOW] != low)) {
       slot = slot + 1 == tableSlotCount ? 0 : slot + 1;
     }
     return slot;
+  }
+
+  private int hashId(int tableSlotCount, long high, long low) {
+    long hash = mixBits(mixBits(high ^ hashSeed) ^ low) * GOLDEN_RATIO;
+    return (int) Math.unsignedMultiplyHigh(hash, tableSlotCount);
   }
 
   private static long mixBits(long value) {

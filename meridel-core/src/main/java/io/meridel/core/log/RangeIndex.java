@@ -2,42 +2,150 @@ package io.meridel.core.log;
 
 import io.meridel.core.stream.StreamRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps ranges of sequence numbers in streams to values. Ranges overlap only after repairs, so a
- * lookup is a binary search and adding in ascending order takes constant time.
+ * Maps ranges of sequence numbers in streams to values. Few ranges overlap, so a lookup is a binary
+ * search. Adding in ascending order and removing the lowest range take constant time.
  *
  * @param <T> the type of the values
  */
 final class RangeIndex<T> {
-  private final Map<Long, List<Entry<T>>> entriesByStream = new LinkedHashMap<>();
+  private final Map<Long, StreamEntries<T>> entriesByStream = new LinkedHashMap<>();
 
-  private static final class Entry<T> {
-    final long first;
-    final long last;
-    final long priority;
-    final T value;
+  /** The result of the last lookup by stream. Most indexes have one stream. */
+  private @Nullable StreamEntries<T> lastEntries;
 
-    /** The highest {@code last} of this entry and those before it, which ends a lookup early. */
-    long highestLast;
+  /** The ranges of one stream, ascending by their first number, from {@code start} on. */
+  private static final class StreamEntries<T> {
+    private static final int FIRST = 0;
+    private static final int LAST = 1;
+    private static final int PRIORITY = 2;
 
-    Entry(long first, long last, long priority, T value) {
-      this.first = first;
-      this.last = last;
-      this.priority = priority;
-      this.value = value;
+    /** The highest last number of an entry and those before it, which ends a lookup early. */
+    private static final int HIGHEST_LAST = 3;
+
+    private static final int FIELD_COUNT = 4;
+
+    final long stream;
+    long[] fields = new long[FIELD_COUNT];
+    @Nullable Object[] values = new Object[1];
+    int start;
+    int end;
+
+    StreamEntries(long stream) {
+      this.stream = stream;
+    }
+
+    long getLast(int index) {
+      return fields[index * FIELD_COUNT + LAST];
+    }
+
+    long getPriority(int index) {
+      return fields[index * FIELD_COUNT + PRIORITY];
+    }
+
+    @SuppressWarnings("unchecked")
+    T getValue(int index) {
+      return (T) Objects.requireNonNull(values[index]);
+    }
+
+    /** Returns whether an entry up to {@code index} may end at or after {@code sequence}. */
+    boolean reaches(int index, long sequence) {
+      return index >= start && fields[index * FIELD_COUNT + HIGHEST_LAST] >= sequence;
+    }
+
+    /** Returns the index after the entries that start at or before {@code sequence}. */
+    int findEnd(long sequence) {
+      int high = end;
+      int low = end > start && fields[(end - 1) * FIELD_COUNT + FIRST] <= sequence ? end : start;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (fields[middle * FIELD_COUNT + FIRST] <= sequence) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+
+    void add(long first, long last, long priority, T value) {
+      if (end == values.length) {
+        int capacity = 2 * (end - start) + 1;
+        fields = Arrays.copyOfRange(fields, start * FIELD_COUNT, (start + capacity) * FIELD_COUNT);
+        values = Arrays.copyOfRange(values, start, start + capacity);
+        end -= start;
+        start = 0;
+      }
+      int index = findEnd(first);
+      moveEntries(index, index + 1, end++ - index);
+      fields[index * FIELD_COUNT + FIRST] = first;
+      fields[index * FIELD_COUNT + LAST] = last;
+      fields[index * FIELD_COUNT + PRIORITY] = priority;
+      values[index] = value;
+      updateHighestLast(index);
+      updateHighestLastFrom(index + 1);
+    }
+
+    void remove(int index) {
+      if (index - start < end - index) {
+        moveEntries(start, start + 1, index - start);
+        values[start++] = null;
+        updateHighestLastFrom(index + 1);
+      } else {
+        moveEntries(index + 1, index, --end - index);
+        values[end] = null;
+        updateHighestLastFrom(index);
+      }
+    }
+
+    void removeIf(Predicate<T> condition) {
+      int keptEnd = start;
+      for (int index = start; index < end; index++) {
+        if (!condition.test(getValue(index))) {
+          moveEntries(index, keptEnd, 1);
+          updateHighestLast(keptEnd++);
+        }
+      }
+      Arrays.fill(values, keptEnd, end, null);
+      end = keptEnd;
+    }
+
+    private void moveEntries(int from, int to, int count) {
+      if (count > 0) {
+        System.arraycopy(fields, from * FIELD_COUNT, fields, to * FIELD_COUNT, count * FIELD_COUNT);
+        System.arraycopy(values, from, values, to, count);
+      }
+    }
+
+    private void updateHighestLastFrom(int firstIndex) {
+      int index = firstIndex;
+      while (index < end && updateHighestLast(index)) {
+        index++;
+      }
+    }
+
+    /** Returns whether the field has changed. */
+    private boolean updateHighestLast(int index) {
+      int offset = index * FIELD_COUNT + HIGHEST_LAST;
+      long previous = fields[offset];
+      fields[offset] =
+          index == start ? getLast(index) : Math.max(getLast(index), fields[offset - FIELD_COUNT]);
+      return fields[offset] != previous;
     }
   }
 
-  /** Indexes {@code location} so that a later copy of a batch has the higher priority. */
+  /** Indexes {@code location} so that a later copy in the same kind of segment comes first. */
   static void addBatch(RangeIndex<BatchLocation> index, BatchLocation location) {
     long priority = location.segment() << 30 | location.offset();
     index.add(
@@ -45,32 +153,36 @@ final class RangeIndex<T> {
   }
 
   void add(long stream, long first, long last, long priority, T value) {
-    List<Entry<T>> entries = entriesByStream.computeIfAbsent(stream, _ -> new ArrayList<>());
-    int index = countUpTo(entries, first);
-    Entry<T> entry = new Entry<>(first, last, priority, value);
-    entry.highestLast = index == 0 ? last : Math.max(last, entries.get(index - 1).highestLast);
-    entries.add(index, entry);
-    while (++index < entries.size() && entries.get(index).highestLast < last) {
-      entries.get(index).highestLast = last;
+    StreamEntries<T> entries = findEntries(stream);
+    if (entries == null) {
+      entries = new StreamEntries<>(stream);
+      entriesByStream.put(stream, entries);
     }
+    entries.add(first, last, priority, value);
   }
 
   /**
    * Returns the first non-null result for the ranges that contain {@code sequence}, by priority.
    */
   <R> @Nullable R find(long stream, long sequence, Resolver<T, R> resolver) {
-    List<Entry<T>> entries = entriesByStream.getOrDefault(stream, List.of());
-    List<Entry<T>> matches = new ArrayList<>(1);
-    for (int index = countUpTo(entries, sequence) - 1;
-        index >= 0 && entries.get(index).highestLast >= sequence;
-        index--) {
-      if (entries.get(index).last >= sequence) {
-        matches.add(entries.get(index));
+    StreamEntries<T> entries = findEntries(stream);
+    int lastIndex = entries == null ? -1 : entries.findEnd(sequence) - 1;
+    if (entries == null || !entries.reaches(lastIndex, sequence)) {
+      return null;
+    }
+    if (!entries.reaches(lastIndex - 1, sequence)) {
+      return resolver.resolve(entries.getValue(lastIndex));
+    }
+    List<Integer> matches = new ArrayList<>(4);
+    for (int index = lastIndex; entries.reaches(index, sequence); index--) {
+      if (entries.getLast(index) >= sequence) {
+        matches.add(index);
       }
     }
-    matches.sort((left, right) -> Long.compare(right.priority, left.priority));
-    for (Entry<T> match : matches) {
-      R result = resolver.resolve(match.value);
+    matches.sort(
+        (left, right) -> Long.compare(entries.getPriority(right), entries.getPriority(left)));
+    for (int match : matches) {
+      R result = resolver.resolve(entries.getValue(match));
       if (result != null) {
         return result;
       }
@@ -80,75 +192,52 @@ final class RangeIndex<T> {
 
   /** Visits the values of the ranges that intersect {@code range}, in no particular order. */
   void forEachIntersecting(StreamRange range, Consumer<T> visitor) {
-    List<Entry<T>> entries = entriesByStream.getOrDefault(range.stream(), List.of());
-    for (int index = countUpTo(entries, range.lastSequence()) - 1;
-        index >= 0 && entries.get(index).highestLast >= range.firstSequence();
+    StreamEntries<T> entries = findEntries(range.stream());
+    if (entries == null) {
+      return;
+    }
+    for (int index = entries.findEnd(range.lastSequence()) - 1;
+        entries.reaches(index, range.firstSequence());
         index--) {
-      if (entries.get(index).last >= range.firstSequence()) {
-        visitor.accept(entries.get(index).value);
+      if (entries.getLast(index) >= range.firstSequence()) {
+        visitor.accept(entries.getValue(index));
       }
     }
   }
 
   /** Removes the entry with {@code priority} that starts at {@code first}, without a scan. */
   void remove(long stream, long first, long priority) {
-    List<Entry<T>> entries = Objects.requireNonNull(entriesByStream.get(stream));
-    int index = countUpTo(entries, first) - 1;
-    while (entries.get(index).priority != priority) {
+    StreamEntries<T> entries = Objects.requireNonNull(findEntries(stream));
+    int index = entries.findEnd(first) - 1;
+    while (entries.getPriority(index) != priority) {
       index--;
     }
     entries.remove(index);
-    for (; index < entries.size(); index++) {
-      Entry<T> entry = entries.get(index);
-      long highestLast =
-          index == 0 ? entry.last : Math.max(entry.last, entries.get(index - 1).highestLast);
-      if (highestLast == entry.highestLast) {
-        break;
-      }
-      entry.highestLast = highestLast;
-    }
-    if (entries.isEmpty()) {
+    if (entries.start == entries.end) {
       entriesByStream.remove(stream);
-    }
-  }
-
-  private void removeIf(long stream, Predicate<T> condition) {
-    List<Entry<T>> entries = entriesByStream.get(stream);
-    if (entries == null) {
-      return;
-    }
-    entries.removeIf(entry -> condition.test(entry.value));
-    long highestLast = Long.MIN_VALUE;
-    for (Entry<T> entry : entries) {
-      highestLast = Math.max(highestLast, entry.last);
-      entry.highestLast = highestLast;
-    }
-    if (entries.isEmpty()) {
-      entriesByStream.remove(stream);
+      lastEntries = null;
     }
   }
 
   void removeIf(Predicate<T> condition) {
-    List.copyOf(entriesByStream.keySet()).forEach(stream -> removeIf(stream, condition));
+    entriesByStream.values().forEach(entries -> entries.removeIf(condition));
+    entriesByStream.values().removeIf(entries -> entries.start == entries.end);
+    lastEntries = null;
   }
 
   Stream<T> streamValues() {
-    return entriesByStream.values().stream().flatMap(List::stream).map(entry -> entry.value);
+    return entriesByStream.values().stream()
+        .flatMap(
+            entries -> IntStream.range(entries.start, entries.end).mapToObj(entries::getValue));
   }
 
-  /** Counts the entries that start at or before {@code sequence}. */
-  private static <T> int countUpTo(List<Entry<T>> entries, long sequence) {
-    int high = entries.size();
-    int low = high > 0 && entries.getLast().first <= sequence ? high : 0;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (entries.get(middle).first <= sequence) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  private @Nullable StreamEntries<T> findEntries(long stream) {
+    StreamEntries<T> entries = lastEntries;
+    if (entries == null || entries.stream != stream) {
+      entries = entriesByStream.get(stream);
+      lastEntries = entries;
     }
-    return low;
+    return entries;
   }
 
   /** Turns a candidate into a result, or rejects it with null. */

@@ -10,7 +10,7 @@ final class RecordAppender {
   private final Tail tail;
   private final SegmentAllocator allocator;
   private final GroupCommitter committer;
-  private final BatchReader reader;
+  private final RecentBatches recent;
   private final Runnable growthListener;
   private SegmentObserver observer = SegmentObserver.NONE;
 
@@ -19,13 +19,13 @@ final class RecordAppender {
       LogParts parts,
       SegmentAllocator allocator,
       GroupCommitter committer,
-      BatchReader reader,
+      RecentBatches recent,
       Runnable growthListener) {
     this.parts = parts;
     this.tail = parts.tail();
     this.allocator = allocator;
     this.committer = committer;
-    this.reader = reader;
+    this.recent = recent;
     this.growthListener = growthListener;
   }
 
@@ -78,8 +78,8 @@ final class RecordAppender {
             batch.bytes().size(),
             header.custodians().contains(parts.indexFiles().serverId()));
     tail.addBatch(segment, location);
-    reader.addRecent(location, batch, position);
-    reader.evictRecent(committer.getWrittenPosition());
+    recent.add(location, batch, position);
+    recent.evict(committer.getWrittenPosition());
     observer.onBatchAppended(location);
   }
 

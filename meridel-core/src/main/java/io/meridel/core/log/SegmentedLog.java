@@ -5,6 +5,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class SegmentedLog implements Log {
   private final GroupCommitter committer;
   private final RecordAppender appender;
   private final BulkWriter bulkWriter;
+  private final RecentBatches recent;
   private final BatchReader reader;
   private final MergeSpace mergeSpace;
   private final CheckpointTables tables;
@@ -75,7 +77,8 @@ public final class SegmentedLog implements Log {
         new CheckpointedIndex(indexFiles, config.computeReadCacheBytes(), this::onDamagedIndex);
     index.update(List.of(), manifest.segments());
     tail = new Tail(manifest.replayStart().journalIndex());
-    Catalog catalog = new Catalog(disk, tail, index);
+    recent = new RecentBatches(config.cacheBytes());
+    Catalog catalog = new Catalog(disk, recent, tail, index);
     parts =
         new LogParts(
             disk,
@@ -88,11 +91,11 @@ public final class SegmentedLog implements Log {
             new CheckpointStates(disk, tasks, manifests, blocks));
     allocator = new SegmentAllocator(disk, blocks.diskId(), config, this::onSegmentReady);
     committer = new GroupCommitter(disk, this::onDurable);
-    reader = new BatchReader(disk, catalog, config);
+    reader = new BatchReader(disk, catalog, recent, config);
     mergeSpace = new MergeSpace(manifests, () -> Math.max(0, -getCopyableBytes()));
     tables = new CheckpointTables(parts, mergeSpace, config.checkpointRecordCount());
     checkpointer = new Checkpointer(parts, tables, committer, allocator);
-    appender = new RecordAppender(parts, allocator, committer, reader, this::limitFreeFiles);
+    appender = new RecordAppender(parts, allocator, committer, recent, this::limitFreeFiles);
     bulkWriter = new BulkWriter(parts, allocator, appender, this::hasBulkSpace);
     rewriter = new SegmentRewriter(parts, allocator);
     scrubber = new Scrubber(parts, rewriter);
@@ -177,7 +180,13 @@ public final class SegmentedLog implements Log {
   @Override
   public boolean prefetchJournal(long index, Runnable callback) {
     return !tail.coversJournal(index)
-        && prefetchLocation(IndexFiles.JOURNAL_STREAM, index, callback);
+        && prefetchLocations(new StreamRange(IndexFiles.JOURNAL_STREAM, index, index), callback);
+  }
+
+  @Override
+  public boolean prefetchLocation(long stream, long sequence, Runnable callback) {
+    return recent.findLocation(stream, sequence, _ -> true) == null
+        && prefetchLocations(new StreamRange(stream, sequence, sequence), callback);
   }
 
   @Override
@@ -219,6 +228,11 @@ public final class SegmentedLog implements Log {
   @Override
   public long raiseProducerMark(long high, long low, long sequence) {
     return tables.getMarks().raiseMark(high, low, sequence);
+  }
+
+  @Override
+  public void prefetchProducerMarks(ProducerRuns runs) {
+    tables.getMarks().prefetchMarks(runs);
   }
 
   @Override
@@ -549,7 +563,7 @@ public final class SegmentedLog implements Log {
   }
 
   private void onDurable() {
-    reader.evictRecent(committer.getWrittenPosition());
+    recent.evict(committer.getWrittenPosition());
     checkpointer.startNext();
     durableListener.run();
   }
@@ -570,7 +584,7 @@ public final class SegmentedLog implements Log {
 
   private void onManifestChange(ManifestStore.Change change) {
     parts.index().update(change.removed(), change.added());
-    parts.catalog().forgetReplacedFiles();
+    parts.catalog().forgetReplacedFiles(change);
     tables.removeRuns(change.garbage().keySet());
     change.garbage().forEach(allocator::releaseFile);
     limitFreeFiles();

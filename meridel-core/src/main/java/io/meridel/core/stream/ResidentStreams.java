@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * are trimmed, and returns when it is used again.
  */
 final class ResidentStreams {
+  private static final int LOOKUP_CACHE_BITS = 11;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private final StreamArchive archive;
   private final Consumer<StreamState> changeListener;
   private final Map<Long, StreamState> resident = new LinkedHashMap<>();
+
+  /** A direct-mapped cache of {@link #resident}, since each batch looks up all its dependencies. */
+  private final @Nullable StreamState[] lookupCache = new StreamState[1 << LOOKUP_CACHE_BITS];
 
   /** A part of the node may still refer to an evicted state, and a stream must have only one. */
   private final Map<Long, WeakReference<StreamState>> evicted = new HashMap<>();
@@ -34,7 +40,7 @@ final class ResidentStreams {
 
   /** Returns the state of a known stream, and keeps it resident. */
   @Nullable StreamState find(long id) {
-    StreamState stream = resident.get(id);
+    StreamState stream = findResident(id);
     if (stream == null) {
       WeakReference<StreamState> reference = evicted.remove(id);
       stream = reference == null ? null : reference.get();
@@ -48,7 +54,7 @@ final class ResidentStreams {
   /** Returns a state for reading only, which leaves an archived stream in the archive. */
   @Nullable StreamState peek(long id) {
     WorkCounter.addVisits(1);
-    StreamState stream = resident.get(id);
+    StreamState stream = findResident(id);
     return stream != null ? stream : readArchived(id);
   }
 
@@ -56,13 +62,30 @@ final class ResidentStreams {
     stream.changeListener = changeListener;
     stream.used = true;
     resident.put(stream.getId(), stream);
+    lookupCache[computeCacheSlot(stream.getId())] = stream;
     return stream;
   }
 
   /** Evicts the settled streams that nothing has used since the previous call. */
   void evictIdle() {
     evicted.values().removeIf(reference -> reference.refersTo(null));
-    resident.values().removeIf(this::tryEvict);
+    if (resident.values().removeIf(this::tryEvict)) {
+      Arrays.fill(lookupCache, null);
+    }
+  }
+
+  private @Nullable StreamState findResident(long id) {
+    int slot = computeCacheSlot(id);
+    StreamState stream = lookupCache[slot];
+    if (stream == null || stream.getId() != id) {
+      stream = resident.get(id);
+      lookupCache[slot] = stream;
+    }
+    return stream;
+  }
+
+  private static int computeCacheSlot(long id) {
+    return (int) (id * GOLDEN_RATIO >>> (Long.SIZE - LOOKUP_CACHE_BITS));
   }
 
   private boolean tryEvict(StreamState stream) {

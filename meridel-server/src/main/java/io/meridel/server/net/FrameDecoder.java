@@ -28,6 +28,7 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MIN_TLS_READ_BYTES = 4 * 1024;
   private static final int MAX_TLS_READ_BYTES = 256 * 1024;
 
+  private @Nullable ByteBufAllocator largeFrameAllocator;
   private int maxFrameBytes;
   private int length;
   private int lengthByteCount;
@@ -43,6 +44,11 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Changes the limit for later frames, so that it can be small until a peer is authenticated. */
   public void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
+  }
+
+  /** Takes the buffers of later large frames from {@code allocator} instead of the channel's. */
+  public void setLargeFrameAllocator(ByteBufAllocator allocator) {
+    largeFrameAllocator = allocator;
   }
 
   public boolean hasPartialFrame() {
@@ -115,7 +121,11 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
       throw new MalformedDataException(
           "frame length " + Integer.toUnsignedString(length) + " is outside 1.." + maxFrameBytes);
     }
-    frame = context.alloc().directBuffer(length, length);
+    ByteBufAllocator allocator =
+        largeFrameAllocator != null && length >= LARGE_FRAME_BYTES
+            ? largeFrameAllocator
+            : context.alloc();
+    frame = allocator.directBuffer(length, length);
   }
 
   /** Chooses the buffer of each socket read. */

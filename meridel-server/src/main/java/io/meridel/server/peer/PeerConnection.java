@@ -225,6 +225,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     remoteHello = hello;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
+    if (hello.lane() == Lane.BACKLOG) {
+      decoder.setLargeFrameAllocator(context.backlogAllocator());
+    }
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
     }

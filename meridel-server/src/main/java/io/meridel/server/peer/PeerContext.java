@@ -7,6 +7,7 @@ import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.security.RevokedKeys;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.Set;
 
 /**
@@ -22,6 +23,7 @@ record PeerContext(
     NodeLoop loop,
     Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
+    ByteBufAllocator backlogAllocator,
     TrafficCounters traffic,
     ThrottledLog warnings,
     RevokedKeys revokedKeys,

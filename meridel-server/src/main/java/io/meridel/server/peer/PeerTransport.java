@@ -53,6 +53,7 @@ public final class PeerTransport implements Network {
             // A small server has no spare core on which live batches could be copied in parallel.
             config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
             new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
+            io.getBacklogAllocator(),
             new TrafficCounters(),
             new ThrottledLog("peer"),
             tls == null ? new RevokedKeys() : tls.getRevokedKeys(),
