@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * of a backlog depend on each other and would all wait for each read.
  */
 final class HeldQueue {
-  private static final int MAX_CACHED_HEADERS = 512;
+  private static final int MAX_CACHED_HEADERS = 1024;
   private static final int HEADERS_PER_READ = 128;
 
   /** A received batch. {@code backlog} is whether it came as backlog rather than live traffic. */

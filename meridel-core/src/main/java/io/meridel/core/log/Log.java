@@ -46,6 +46,9 @@ public interface Log extends StreamArchive {
   /** Returns the size of the batches for which {@link #appendBacklog} has not yet called back. */
   long getQueuedBacklogBytes();
 
+  /** Returns about how many bytes of the last appended backlog are read from memory. */
+  long getBacklogCacheBytes();
+
   /** Appends a journal record with index {@link #getJournalEnd}. Returns the position after it. */
   long appendJournal(byte[] record);
 

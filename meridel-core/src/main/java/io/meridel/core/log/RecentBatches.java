@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cache of the last appended batches. It is also the index through which delivery, relays and
  * subscribers find them, however many checkpoints have passed them.
+ *
+ * <p>Backlog waits for its delivery far longer than live traffic, so a batch of a bulk segment
+ * counts only in part, and the cache grows during a merge.
  */
 final class RecentBatches {
+  static final int BULK_DISCOUNT_FACTOR = 2;
+
   private static final int HEADER_HEAP_BYTES = 512;
 
   private final long maxBytes;
@@ -52,8 +57,7 @@ final class RecentBatches {
         entry.priority(),
         entry);
     countsBySegment.computeIfAbsent(location.segment(), _ -> new int[1])[0]++;
-    byteCount += location.length() + entry.heapBytes();
-    heapBytes += entry.heapBytes();
+    addWeight(entry, 1);
   }
 
   /** Shrinks the cache to its bounds, except for batches that are not in their files yet. */
@@ -101,8 +105,13 @@ final class RecentBatches {
     index.remove(location.stream(), location.firstSequence(), entry.priority());
     countsBySegment.computeIfPresent(
         location.segment(), (_, count) -> --count[0] == 0 ? null : count);
-    byteCount -= location.length() + entry.heapBytes();
-    heapBytes -= entry.heapBytes();
+    addWeight(entry, -1);
     entry.batch().bytes().release();
+  }
+
+  private void addWeight(Entry entry, long sign) {
+    int divisor = FileNames.isBulk(entry.location().segment()) ? BULK_DISCOUNT_FACTOR : 1;
+    byteCount += sign * ((entry.location().length() + entry.heapBytes()) / divisor);
+    heapBytes += sign * (entry.heapBytes() / divisor);
   }
 }

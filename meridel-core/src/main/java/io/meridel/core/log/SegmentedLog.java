@@ -137,6 +137,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long getBacklogCacheBytes() {
+    return config.cacheBytes() * RecentBatches.BULK_DISCOUNT_FACTOR;
+  }
+
+  @Override
   public long appendJournal(byte[] record) {
     return appender.appendJournal(record);
   }

@@ -28,7 +28,7 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MIN_TLS_READ_BYTES = 4 * 1024;
   private static final int MAX_TLS_READ_BYTES = 256 * 1024;
 
-  private @Nullable ByteBufAllocator largeFrameAllocator;
+  private @Nullable FramePool framePool;
   private int maxFrameBytes;
   private int length;
   private int lengthByteCount;
@@ -46,9 +46,9 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
     this.maxFrameBytes = maxFrameBytes;
   }
 
-  /** Takes the buffers of later large frames from {@code allocator} instead of the channel's. */
-  public void setLargeFrameAllocator(ByteBufAllocator allocator) {
-    largeFrameAllocator = allocator;
+  /** Takes the buffers of later frames from {@code pool}. */
+  public void setFramePool(FramePool pool) {
+    framePool = pool;
   }
 
   public boolean hasPartialFrame() {
@@ -121,11 +121,10 @@ public final class FrameDecoder extends ChannelInboundHandlerAdapter {
       throw new MalformedDataException(
           "frame length " + Integer.toUnsignedString(length) + " is outside 1.." + maxFrameBytes);
     }
-    ByteBufAllocator allocator =
-        largeFrameAllocator != null && length >= LARGE_FRAME_BYTES
-            ? largeFrameAllocator
-            : context.alloc();
-    frame = allocator.directBuffer(length, length);
+    frame =
+        framePool == null
+            ? context.alloc().directBuffer(length, length)
+            : framePool.allocate(length);
   }
 
   /** Chooses the buffer of each socket read. */

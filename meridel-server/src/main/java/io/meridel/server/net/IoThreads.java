@@ -27,17 +27,15 @@ public final class IoThreads implements AutoCloseable {
   private final EventLoopGroup group;
   private final PooledByteBufAllocator allocator;
 
-  private final PooledByteBufAllocator backlogAllocator;
   private final int cores;
 
   public IoThreads(int cores) {
-    this("io", cores, createAllocator(cores, Math.max(1, cores * 3 / 4)));
+    this("io", cores, createAllocator(cores));
   }
 
   private IoThreads(String name, int cores, PooledByteBufAllocator allocator) {
     this.cores = cores;
     this.allocator = allocator;
-    backlogAllocator = createAllocator(cores, 1);
     group =
         new MultiThreadIoEventLoopGroup(
             cores <= 2 ? 1 : cores, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
@@ -54,14 +52,6 @@ public final class IoThreads implements AutoCloseable {
 
   public PooledByteBufAllocator getAllocator() {
     return allocator;
-  }
-
-  /**
-   * Returns a pool with one arena for all threads. Backlog moves between the threads' connections,
-   * and an arena frees each empty chunk, so separate arenas would keep faulting in new memory.
-   */
-  public PooledByteBufAllocator getBacklogAllocator() {
-    return backlogAllocator;
   }
 
   /** Binds a listener. {@code initializer} builds the pipeline of each accepted connection. */
@@ -109,9 +99,10 @@ public final class IoThreads implements AutoCloseable {
     group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static PooledByteBufAllocator createAllocator(int cores, int arenaCount) {
+  private static PooledByteBufAllocator createAllocator(int cores) {
     // Chunks are 4 MiB on a small server, for its idle footprint, and otherwise 16 MiB.
     int maxOrder = cores <= 2 ? 9 : 11;
+    int arenaCount = Math.max(1, cores * 3 / 4);
     return new PooledByteBufAllocator(true, 0, arenaCount, PAGE_BYTES, maxOrder, 256, 64, false);
   }
 

@@ -226,7 +226,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
     if (hello.lane() == Lane.BACKLOG) {
-      decoder.setLargeFrameAllocator(context.backlogAllocator());
+      decoder.setFramePool(context.backlogFrames());
     }
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());

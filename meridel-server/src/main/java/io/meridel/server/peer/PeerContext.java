@@ -2,12 +2,12 @@ package io.meridel.server.peer;
 
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.net.FramePool;
 import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.security.RevokedKeys;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.Set;
 
 /**
@@ -23,7 +23,7 @@ record PeerContext(
     NodeLoop loop,
     Set<Lane> nodeThreadLanes,
     FrameEncoder encoder,
-    ByteBufAllocator backlogAllocator,
+    FramePool backlogFrames,
     TrafficCounters traffic,
     ThrottledLog warnings,
     RevokedKeys revokedKeys,

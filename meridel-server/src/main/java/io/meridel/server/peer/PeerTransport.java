@@ -4,6 +4,7 @@ import io.meridel.core.Network;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;
+import io.meridel.server.net.FramePool;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.net.ThrottledLog;
 import io.meridel.server.security.RevokedKeys;
@@ -53,7 +54,7 @@ public final class PeerTransport implements Network {
             // A small server has no spare core on which live batches could be copied in parallel.
             config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
             new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
-            io.getBacklogAllocator(),
+            new FramePool(io.getAllocator(), io.getGroup(), Runtime.getRuntime().maxMemory() / 4),
             new TrafficCounters(),
             new ThrottledLog("peer"),
             tls == null ? new RevokedKeys() : tls.getRevokedKeys(),
