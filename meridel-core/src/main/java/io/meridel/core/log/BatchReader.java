@@ -218,11 +218,14 @@ final class BatchReader {
     disk.submit(
         Disk.Queue.READ,
         () ->
-            locations.stream()
-                .map(
-                    location ->
-                        Optional.ofNullable(StoredBatches.readBatch(disk, fileName, location)))
-                .toList(),
+            disk.readRepeatedly(
+                reader ->
+                    locations.stream()
+                        .map(
+                            location ->
+                                Optional.ofNullable(
+                                    StoredBatches.readBatch(reader, fileName, location)))
+                        .toList()),
         batches -> {
           for (int index = 0; index < locations.size(); index++) {
             finishRead(locations.get(index), fileName, batches.get(index).orElse(null));
@@ -263,6 +266,6 @@ final class BatchReader {
   }
 
   private static long weigh(Batch batch) {
-    return batch.bytes().size() + RecentBatches.estimateHeapBytes(batch);
+    return (long) batch.bytes().size() + RecentBatches.estimateHeapBytes(batch);
   }
 }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds readable batches in the whole log, and tracks and reports the damaged ones. */
@@ -24,7 +23,6 @@ final class Catalog {
 
   private final RangeIndex.Resolver<BatchLocation, BatchLocation> undamagedFilter =
       location -> isDamaged(location) ? null : location;
-  private final Predicate<BatchLocation> undamagedTest = location -> !isDamaged(location);
   private List<Finding> findings = new ArrayList<>();
   private List<String> unidentifiedFindings = new ArrayList<>();
   private Log.@Nullable Listener listener;
@@ -47,7 +45,7 @@ final class Catalog {
   }
 
   @Nullable BatchLocation findBatch(long stream, long sequence) {
-    BatchLocation location = recent.findLocation(stream, sequence, undamagedTest);
+    BatchLocation location = recent.findLocation(stream, sequence, cached -> !isDamaged(cached));
     location = location != null ? location : tail.findBatch(stream, sequence, undamagedFilter);
     return location != null ? location : index.findBatch(stream, sequence, undamagedFilter);
   }

@@ -85,7 +85,7 @@ final class ResidentStreams {
   }
 
   private static int computeCacheSlot(long id) {
-    return (int) (id * GOLDEN_RATIO >>> (Long.SIZE - LOOKUP_CACHE_BITS));
+    return (int) ((id * GOLDEN_RATIO) >>> (Long.SIZE - LOOKUP_CACHE_BITS));
   }
 
   private boolean tryEvict(StreamState stream) {

@@ -151,6 +151,9 @@ final class TransportFixture implements AutoCloseable {
                 case "hasDeferredBacklog" -> {
                   return false;
                 }
+                case "getBatchingFactor" -> {
+                  return 0.0;
+                }
                 case "getIncarnation" -> {
                   return incarnation;
                 }
