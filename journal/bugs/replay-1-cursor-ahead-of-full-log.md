@@ -8,9 +8,18 @@
 
 **Fix.** A server whose log such a copy has filled ends the waiting attachment with `UNAVAILABLE`. The client reads at the server that has its cursor, and the full copy learns the acknowledgements by its queries. The same script then converged in 16 s.
 
-**Still open.** If the app has acknowledged on both sides, no server with a copy may be able to deliver the joined cursor. The same holds for a client that lists no server of the other side. On real processes, `log set-budget` at each server ended the first case, and the app got every message.
-A complete fix must serve a reader before its cursor is delivered, or pin only what the cursor lacks. Neither was tried. Spilling the copy needs space that a full log lacks, and suspending it would lose its messages.
+**Acknowledgements on both sides.** The copies join their cursors at the heal, and then no server may be able to deliver the result. These were compared by reasoning:
 
-**Cost.** None.
+| Option | Verdict |
+|---|---|
+| Pin only what the cursor lacks | The unread messages must then be spilled, which needs space that a full log lacks. A third side's backlog also fills the reserve before the cursor is delivered. |
+| Serve every reader before its cursor is delivered | It repeats a message of which the cursor covers an undelivered copy, or that an unknown opening frontier implies. An app that commits its cursor relies on no repeat. |
+| **Serve only a client that gave no cursor, and only when its copy has filled the log** | Chosen. Such a client can get repeats across a cut anyway (K18). Only such a client can read on both sides, since one with a cursor waits. |
 
-**Test.** `DurableCursorAheadScenarioTest.fullServerThatLacksTheCursorEndsTheAttachmentAndTheMergeCompletes` fails without the fix. `mergeCompletesAfterAcknowledgementsOnBothSides` is expected to fail.
+The reader then starts at the copy's first unacknowledged message, with cursors that this server has delivered.
+
+**Still open.** A client that resumes after a cursor, and lists no server that can deliver it, gets `UNAVAILABLE` until it restarts without a cursor. That includes one that reconnects before its first event.
+
+**Cost.** Repeats, in place of a deadlock.
+
+**Test.** `DurableCursorAheadScenarioTest.fullServerThatLacksTheCursorEndsTheAttachmentAndTheMergeCompletes` fails without the fix. So does `mergeCompletesAfterAcknowledgementsOnBothSides`, with and without a filter.

@@ -9,8 +9,8 @@ it was 2 of 2 runs on starved cores, and none of 6 on free ones. In a merge of t
 
 **Fix.** That limit does not apply while the budget is above its target.
 
-**Still open.** spacefix-2 is a case of K8. There the matches are also in custody, so their spill files take the reserve that the other side's backlog must pass through. No fix was built.
+**spacefix-2** is fixed by [reserving the quota](../session-quota-reserve.md).
 
 **Cost.** A log that cannot reach its lowered budget can give an eighth of it to sessions, also during a merge.
 
-**Test.** None. Five versions of a process test with slow syncs did not fail reliably without the fix, and the simulator has no session pins. spacefix-2 has no test of its own either.
+**Test.** None. Five versions of a process test with slow syncs did not fail reliably without the fix, and the simulator has no session pins.

@@ -19,6 +19,7 @@ import io.meridel.core.durable.DurablePins;
 import io.meridel.core.durable.DurableRanges;
 import io.meridel.core.durable.FilterQuota;
 import io.meridel.core.durable.LogSpace;
+import io.meridel.core.durable.ReaderAttachment;
 import io.meridel.core.durable.SessionPins;
 import io.meridel.core.durable.SharedCopies;
 import io.meridel.core.durable.Tombstones;
@@ -59,6 +60,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -109,6 +111,8 @@ public final class DurableSubscriptions {
       Attachment attachment,
       Resumption resumption,
       boolean isFirst,
+      boolean hasOwnCursor,
+      AtomicReference<Frontier> bypassedCursor,
       Frontier acknowledgedCursor,
       @Nullable Frontier readCursor) {
     /** {@code readCursor} is where the client reads from, and is null until the confirmation. */
@@ -121,6 +125,8 @@ public final class DurableSubscriptions {
           attachment,
           new Resumption(resumption.identity(), resumption.attachmentNumber(), skipped, false),
           isFirst,
+          hasOwnCursor,
+          bypassedCursor,
           acknowledgedCursor,
           cursor);
     }
@@ -350,7 +356,14 @@ public final class DurableSubscriptions {
         new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
     attachmentsByName.put(
         name,
-        new Attached(attachment, next, request.isFirst(), request.getAcknowledgedCursor(), null));
+        new Attached(
+            attachment,
+            next,
+            request.isFirst(),
+            hasCursor,
+            new AtomicReference<>(Frontier.EMPTY),
+            request.getAcknowledgedCursor(),
+            null));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor
@@ -386,17 +399,28 @@ public final class DurableSubscriptions {
   public Subscription openReader(
       String name, Frontier cursor, Function<Frontier, Subscription> journalOpener) {
     if (SessionPins.isPinName(name)) {
-      return pins.openReader(name, cursor, journalOpener, _ -> false);
+      return pins.openReader(name, cursor, journalOpener, new ReaderAttachment() {});
     }
     Attached attached = attachmentsByName.get(name);
     return pins.openReader(
         name,
         cursor,
         journalOpener,
-        position ->
-            attached == null
+        new ReaderAttachment() {
+          @Override
+          public boolean redirectClient(Frontier position) {
+            return attached == null
                 || !isAttached(name, attached.attachment())
-                || redirectClient(name, position));
+                || DurableSubscriptions.this.redirectClient(name, position);
+          }
+
+          @Override
+          public Frontier getBypassedCursor() {
+            return attached == null
+                ? Frontier.EMPTY
+                : Objects.requireNonNull(attached.bypassedCursor().get());
+          }
+        });
   }
 
   public void detach(String name, Attachment attachment) {
@@ -1142,7 +1166,7 @@ public final class DurableSubscriptions {
     }
     queriedAtMicros = context.getNow();
     Set<String> names = new LinkedHashSet<>(pins.listLimitingNames());
-    names.forEach(this::endIfCursorUndelivered);
+    names.forEach(this::endCursorWait);
     if (!peers.isReady()) {
       pins.listCopies().stream()
           .map(DurableCopy::name)
@@ -1161,11 +1185,19 @@ public final class DurableSubscriptions {
   /**
    * The copy {@code name} has filled the log. A reader that waits for its cursor acknowledges
    * nothing here, so this server can deliver that cursor only after the client has read elsewhere.
+   * No server may have the copy's own cursor, which joins those of all sides, so a client that
+   * started at that one reads here at once.
    */
-  private void endIfCursorUndelivered(String name) {
+  private void endCursorWait(String name) {
     Attached attached = attachmentsByName.get(name);
     Frontier cursor = attached == null ? null : attached.readCursor();
-    if (cursor != null && !streams.covers(StreamState::getDelivered, cursor)) {
+    if (attached == null || cursor == null || streams.covers(StreamState::getDelivered, cursor)) {
+      return;
+    }
+    if (!attached.hasOwnCursor()) {
+      attached.bypassedCursor().set(cursor);
+      pins.wakeReaders();
+    } else {
       endAttachment(
           name,
           new AdminException(
@@ -1174,7 +1206,7 @@ public final class DurableSubscriptions {
                   + context.getSelf().name()
                   + " is full, so it cannot deliver the cursor of "
                   + formatPinName(name)
-                  + "; subscribe at another server"));
+                  + "; subscribe at another server, or without a cursor"));
     }
   }
 

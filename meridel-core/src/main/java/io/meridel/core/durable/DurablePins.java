@@ -194,6 +194,10 @@ public final class DurablePins implements HistoryPins {
         .toList();
   }
 
+  long countSessionBytes() {
+    return filteredCopies.hasSessionPins() ? store.countSessionBytes() : 0;
+  }
+
   /** Returns the session pins to end next, if they keep more than {@code quotaBytes} in all. */
   List<DurableCopy> listSessionPinsOverQuota(long quotaBytes) {
     return filteredCopies.hasSessionPins()
@@ -352,14 +356,13 @@ public final class DurablePins implements HistoryPins {
 
   /**
    * Opens a reader that falls back on the spill files. {@code journalOpener} opens a plain
-   * subscription after a cursor. {@code redirect} gets the reader's cursor if later messages are
-   * missing here, and returns whether the client is sent elsewhere or has another error.
+   * subscription after a cursor.
    */
   public Subscription openReader(
       String name,
       Frontier cursor,
       Function<Frontier, Subscription> journalOpener,
-      Predicate<Frontier> redirect) {
+      ReaderAttachment attachment) {
     return new DurableReader(
         this,
         store,
@@ -369,7 +372,14 @@ public final class DurablePins implements HistoryPins {
         name,
         cursor,
         journalOpener,
-        redirect);
+        attachment);
+  }
+
+  /** Returns the deliveries before the first one that the unfiltered copy {@code name} needs. */
+  Frontier findAcknowledgedPrefix(String name) {
+    long index = Math.max(unfilteredCursors.getLowerBound(name), journal.getFirstIndex());
+    JournalPosition position = journal.readPosition(index);
+    return position == null ? getFloor() : position.delivered();
   }
 
   /**
@@ -438,7 +448,7 @@ public final class DurablePins implements HistoryPins {
     return filteredCopies.findMember(name);
   }
 
-  void wakeReaders() {
+  public void wakeReaders() {
     context.getListener().onDelivered();
   }
 

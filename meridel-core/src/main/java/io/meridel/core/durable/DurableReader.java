@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   private final StreamTable streams;
   private final String name;
   private final Function<Frontier, Subscription> journalOpener;
-  private final Predicate<Frontier> redirect;
+  private final ReaderAttachment attachment;
 
   /** The last message of each producer of which the cursor covers a duplicate. */
   private final Map<ProducerId, Long> coveredMarks = new HashMap<>();
@@ -84,8 +83,8 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
       String name,
       Frontier cursor,
       Function<Frontier, Subscription> journalOpener,
-      Predicate<Frontier> redirect) {
-    this.redirect = redirect;
+      ReaderAttachment attachment) {
+    this.attachment = attachment;
     this.pins = pins;
     this.store = store;
     this.buffers = buffers;
@@ -104,6 +103,9 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     while (!closed && !loading) {
       if (journalReader != null) {
         Event event = journalReader.poll();
+        if (event == null && tryBypassCursor(journalReader)) {
+          continue;
+        }
         if (!(event instanceof Trimmed end)) {
           return event;
         }
@@ -126,7 +128,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
       } else if (coveredDuplicates != null) {
         loadDuplicates(coveredDuplicates);
       } else if (!openNextSource()) {
-        boolean redirected = redirect.test(cursor);
+        boolean redirected = attachment.redirectClient(getCoveredCursor());
         if (redirected || !loadChunkBeforeGap()) {
           closed = true;
           return redirected ? null : trimmed;
@@ -204,6 +206,28 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     }
   }
 
+  /** Returns the cursor, with the acknowledged messages that the spill files may lack. */
+  private Frontier getCoveredCursor() {
+    return cursor.join(attachment.getBypassedCursor());
+  }
+
+  /** See {@link ReaderAttachment#getBypassedCursor}. Returns whether {@code waiting} is closed. */
+  private boolean tryBypassCursor(Subscription waiting) {
+    if (attachment.getBypassedCursor().isEmpty() || waiting.getWait() == null) {
+      return false;
+    }
+    waiting.close();
+    if (pins.findFilteredCopy(name) == null) {
+      cursor = pins.findAcknowledgedPrefix(name);
+      journalReader = openJournalReader();
+    } else {
+      cursor = Frontier.EMPTY;
+      trimmed = new Trimmed(pins.getFloor());
+      journalReader = null;
+    }
+    return true;
+  }
+
   /**
    * Starts to load the next chunk, or continues in the journal. Returns false if messages may be
    * missing.
@@ -215,7 +239,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
       journalReader = openJournalReader();
       return true;
     }
-    if (unreadable || member == null || !store.isCompleteAfter(member, cursor)) {
+    if (unreadable || member == null || !store.isCompleteAfter(member, getCoveredCursor())) {
       return false;
     }
     Optional<SpillChunk> chunk = findUnreadChunk(member);
@@ -247,7 +271,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     if (unreadable
         || member == null
         || member.isSessionPin()
-        || !store.isCompleteExceptGap(member, cursor)) {
+        || !store.isCompleteExceptGap(member, getCoveredCursor())) {
       return false;
     }
     Optional<SpillChunk> chunk = findUnreadChunk(member);
@@ -259,10 +283,10 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   /** An extension or a rewrite replaces a chunk by another with the same id. */
   private Optional<SpillChunk> findUnreadChunk(Member member) {
     if (currentChunk == null) {
-      return store.findNextChunk(member, 0, cursor);
+      return store.findNextChunk(member, 0, getCoveredCursor());
     }
     boolean finished = nextOffset == ChunkSlice.END_OFFSET && store.isCurrent(currentChunk);
-    return store.findNextChunk(member, currentChunk.id + (finished ? 1 : 0), cursor);
+    return store.findNextChunk(member, currentChunk.id + (finished ? 1 : 0), getCoveredCursor());
   }
 
   private void loadChunk(Member member, SpillChunk chunk) {
@@ -270,7 +294,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     currentChunk = chunk;
     long minOffset = nextOffset;
     List<String> filters = store.listFilters(chunk, member);
-    Frontier covered = streams.expandUpTo(cursor, chunk.lastSequences);
+    Frontier covered = streams.expandUpTo(getCoveredCursor(), chunk.lastSequences);
     submitRead(
         chunk,
         () -> ChunkSlice.readSlice(chunk.file, filters, minOffset, covered),
@@ -404,10 +428,11 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     }
     Member member = pins.findFilteredCopy(name);
     // A duplicate follows its first copy, so those before the first unread match have no effect.
-    SpillChunk first = member == null ? null : store.findNextChunk(member, 0, cursor).orElse(null);
+    SpillChunk first =
+        member == null ? null : store.findNextChunk(member, 0, getCoveredCursor()).orElse(null);
     if (first != null) {
       duplicatesChunkId = first.id;
-      coveredDuplicates = store.expandForDuplicates(cursor);
+      coveredDuplicates = store.expandForDuplicates(getCoveredCursor());
     }
     long scanIndex = store.getScanIndex();
     Frontier covered = streams.expand(cursor, stream -> stream.getFirstJournalIndex() < scanIndex);

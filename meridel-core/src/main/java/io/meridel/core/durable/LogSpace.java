@@ -13,6 +13,15 @@ public interface LogSpace {
   /** Returns whether sends wait or are refused for lack of budget. */
   boolean isFull();
 
+  /** Returns whether sends are refused, unless the steps of a falling budget may be the cause. */
+  boolean isFullAtTargetBudget();
+
+  /** Returns the bytes below the limit for sends, if none were reserved for sessions. */
+  long getUnreservedBytes();
+
+  /** Lowers the limit for sends by {@code byteCount}, in place of the previous call's. */
+  void reserveSessionBytes(long byteCount);
+
   /** Returns whether sends still fit. */
   boolean hasFreeSpace();
 

@@ -39,7 +39,6 @@ public final class SessionPins implements SessionHistory {
   /** No durable name contains it. */
   private static final String SEPARATOR = "\0";
 
-  private static final int BUDGET_DIVISOR = 8;
   private static final int MAX_SESSIONS_PER_TICK = 256;
   private static final long MAX_HEAP_BYTES = 64 << 20;
   private static final int PIN_OVERHEAD_BYTES = 1024;
@@ -48,6 +47,7 @@ public final class SessionPins implements SessionHistory {
   private final Journal journal;
   private final StreamTable streams;
   private final DurablePins pins;
+  private final SessionQuota quota;
   private final ClientSessions sessions;
   private final ArrayDeque<SessionKey> unsweptKeys = new ArrayDeque<>();
   private final Set<SessionKey> missingKeys =
@@ -59,14 +59,18 @@ public final class SessionPins implements SessionHistory {
   private long sweptIndex;
   private long heapBytes;
   private long quotaCheckedAtMicros;
-  private long spillBytesBeforeFull = -1;
 
   public SessionPins(
-      Context context, CursorLocator locator, DurablePins pins, ClientSessions sessions) {
+      Context context,
+      CursorLocator locator,
+      DurablePins pins,
+      LogSpace space,
+      ClientSessions sessions) {
     this.context = context;
     this.journal = locator.journal();
     this.streams = locator.streams();
     this.pins = pins;
+    this.quota = new SessionQuota(context, pins, space);
     this.sessions = sessions;
   }
 
@@ -91,7 +95,7 @@ public final class SessionPins implements SessionHistory {
   }
 
   /** Must precede {@link DurablePins#tick}, so that no scan passes the record of a new filter. */
-  public void tick(boolean logFull, CursorLeases leases) {
+  public void tick(CursorLeases leases) {
     if (unsweptKeys.isEmpty()
         && (journal.getFirstIndex() != sweepFloorIndex
             || context.getAge(sweepStartedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS
@@ -105,7 +109,8 @@ public final class SessionPins implements SessionHistory {
     if (unsweptKeys.isEmpty()) {
       sweptIndex = sweepIndex;
     }
-    enforceQuota(logFull, leases);
+    quota.updateReservation(sessions.hasPersistentSessions());
+    enforceQuota(leases);
   }
 
   /** Returns whether the pin {@code name} exists and has not been given up for the quota. */
@@ -320,23 +325,16 @@ public final class SessionPins implements SessionHistory {
   }
 
   /**
-   * Backlog passes through the reserve of a full log, of which pins may take only one segment. A
-   * pin whose client is reading it here stays, and stops the scan until that client reaches the
+   * A pin whose client is reading it here stays, and stops the scan until that client reaches the
    * history.
    */
-  private void enforceQuota(boolean logFull, CursorLeases leases) {
-    if (!logFull || spillBytesBeforeFull < 0) {
-      spillBytesBeforeFull = context.getLog().getSpillFiles().getTotalBytes();
-    }
+  private void enforceQuota(CursorLeases leases) {
     boolean scanPaused = pins.isScanPaused();
     if (scanPaused && context.getAge(quotaCheckedAtMicros) < Timing.RETRY_INTERVAL_MICROS) {
       return;
     }
     quotaCheckedAtMicros = context.getNow();
-    long quotaBytes =
-        Math.min(
-            context.getLog().getBudgetBytes() / BUDGET_DIVISOR,
-            spillBytesBeforeFull + context.getLog().getNominalSegmentBytes());
+    long quotaBytes = quota.getLimitBytes();
     List<DurableCopy> excessPins = pins.listSessionPinsOverQuota(quotaBytes);
     Map<String, String> clientsByPin =
         excessPins.isEmpty() ? Map.of() : leases.findSpillReaders(pins.getFloor());

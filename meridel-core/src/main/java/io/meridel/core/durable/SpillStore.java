@@ -57,6 +57,8 @@ final class SpillStore {
   private long firstSharedChunkId;
 
   private long quotaCheckedVersion;
+  private long countedVersion;
+  private long sessionBytes;
 
   /** {@code gapListener} gets a frontier up to which the present copies may lack messages. */
   SpillStore(
@@ -257,13 +259,25 @@ final class SpillStore {
       return Stream.empty();
     }
     return spillIndex.getBacklogs().stream()
-        .filter(
-            backlog -> !copies.getMembers(backlog.filter).stream().allMatch(Member::isSessionPin))
+        .filter(backlog -> !isOnlyForSessions(backlog))
         .max(Comparator.comparingLong(backlog -> backlog.estimatedBytes))
         .stream()
         .flatMap(backlog -> releaser.streamNeedingMembers(backlog, backlog.oldestChunk))
         .filter(member -> !member.isSessionPin())
         .limit(MAX_LISTED_COPIES);
+  }
+
+  /** Returns the part of their quota that the sessions have used. */
+  long countSessionBytes() {
+    if (countedVersion != spillIndex.getVersion()) {
+      countedVersion = spillIndex.getVersion();
+      sessionBytes =
+          spillIndex.getBacklogs().stream()
+              .filter(this::isOnlyForSessions)
+              .mapToLong(backlog -> backlog.estimatedBytes)
+              .sum();
+    }
+    return Math.min(sessionBytes, files.getTotalBytes());
   }
 
   /** Expands {@code cursor} so that it can be compared literally with every spilled duplicate. */
@@ -392,6 +406,10 @@ final class SpillStore {
       // Its copies may have advanced while the file was written.
       releaser.markChanged(matches.filter());
     }
+  }
+
+  private boolean isOnlyForSessions(Backlog backlog) {
+    return copies.getMembers(backlog.filter).stream().allMatch(Member::isSessionPin);
   }
 
   private void addSpilledBytes(String filter, long byteCount) {

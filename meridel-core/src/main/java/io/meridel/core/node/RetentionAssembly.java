@@ -120,33 +120,7 @@ public final class RetentionAssembly {
             custodyAudit,
             rangeFetcher,
             this::getPinIndex);
-    space =
-        new LogSpace() {
-          @Override
-          public long getPinnedBytes() {
-            return parts.budget.getPinnedBytes();
-          }
-
-          @Override
-          public long getBytesAfterPin() {
-            return parts.segments.getBytesAfterPin();
-          }
-
-          @Override
-          public boolean isFull() {
-            return parts.budget.isFull() || !parts.budget.hasFreeSpace();
-          }
-
-          @Override
-          public boolean hasFreeSpace() {
-            return parts.budget.hasFreeSpace();
-          }
-
-          @Override
-          public boolean canWriteState() {
-            return parts.budget.canPublishState();
-          }
-        };
+    space = new BudgetLogSpace(parts.budget, budgetAdjuster, parts.segments);
     pins =
         new DurablePins(
             context,
@@ -157,7 +131,7 @@ public final class RetentionAssembly {
     readerPin = new ReaderPin(context, parts.journal, parts.segments, parts.budget, parts.leases);
     sessionPins =
         new SessionPins(
-            context, new CursorLocator(parts.journal, parts.streams), pins, parts.sessions);
+            context, new CursorLocator(parts.journal, parts.streams), pins, space, parts.sessions);
     parts.sessions.setHistory(sessionPins);
     baselineServer = new BaselineServer(context.getLog(), parts.links, baselines);
     adoption =
@@ -195,7 +169,7 @@ public final class RetentionAssembly {
 
   public void tick() {
     CursorLeases cursorLeases = parts.subscriptions.getCursorLeases();
-    sessionPins.tick(parts.budget.isFull() && !budgetAdjuster.isLowering(), cursorLeases);
+    sessionPins.tick(cursorLeases);
     parts.budget.getPeerOffers().setPeers(parts.links.getLivePeers());
     long retainedIndex = parts.retained.isStalled() ? parts.retained.getPinIndex() : Long.MAX_VALUE;
     cursorLeases.updateSessionLeases(!parts.budget.canPublishState(), sessionPins::isPinActive);

@@ -46,6 +46,7 @@ public final class Budget {
   private long copiedBytes;
   private long encodingBytes;
   private long heldBacklogBytes;
+  private long sessionReserveBytes;
   private boolean rosterInView;
   private boolean pinAdvancing;
   private boolean full;
@@ -74,7 +75,17 @@ public final class Budget {
 
   /** Returns the pinned bytes at which the log is full. Half of the reserve is history. */
   public long getLimitBytes() {
-    return log.getBudgetBytes() - 2 * getWorkingBytes();
+    return log.getBudgetBytes() - 2 * getWorkingBytes() - sessionReserveBytes;
+  }
+
+  /** Returns the distance to the limit, if no bytes were reserved for persistent sessions. */
+  public long getUnreservedBytes() {
+    return getPinnableBytes() + sessionReserveBytes;
+  }
+
+  /** Lowers the limit by the unused part of the persistent sessions' quota. */
+  public void setSessionReserveBytes(long byteCount) {
+    sessionReserveBytes = byteCount;
   }
 
   /** Returns whether sends are refused. */

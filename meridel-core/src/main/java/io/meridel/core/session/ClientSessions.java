@@ -137,6 +137,11 @@ public final class ClientSessions implements SessionStore {
     return positionDecoder != null && !table.getKeys().isEmpty();
   }
 
+  /** Returns whether a session that can have a {@link ReadPosition} outlasts its connection. */
+  public boolean hasPersistentSessions() {
+    return positionDecoder != null && table.hasPersistentSessions();
+  }
+
   public Set<SessionKey> getKeys() {
     return table.getKeys();
   }

@@ -71,6 +71,10 @@ final class SessionTable {
       return state.withExchanges(version, update.exchanges());
     }
 
+    boolean isPersistent() {
+      return state.status() != SessionStatus.ENDED && state.content().expirySeconds() > 0;
+    }
+
     long computeLeaseId() {
       return State.computeLeaseId(state.owner(), state.epoch());
     }
@@ -100,6 +104,7 @@ final class SessionTable {
   private final Context context;
   private final Roster roster;
   private final UserQuota quota;
+  private int persistentCount;
   private long turn;
   private long turnDigest;
 
@@ -116,6 +121,10 @@ final class SessionTable {
 
   Set<SessionKey> getKeys() {
     return entries.keySet();
+  }
+
+  boolean hasPersistentSessions() {
+    return persistentCount > 0;
   }
 
   void apply(State state) {
@@ -264,6 +273,7 @@ final class SessionTable {
     entries.put(state.key(), entry);
     entriesByLeaseId.put(entry.computeLeaseId(), entry);
     quota.charge(entry.user, entry.computeBytes());
+    persistentCount += entry.isPersistent() ? 1 : 0;
     entry.storedAtMicros = context.getNow();
     if (!entry.attached) {
       scheduleExpiry(entry);
@@ -295,6 +305,7 @@ final class SessionTable {
     Entry entry = entries.remove(key);
     if (entry != null) {
       quota.charge(entry.user, -entry.computeBytes());
+      persistentCount -= entry.isPersistent() ? 1 : 0;
       entriesByLeaseId.remove(entry.computeLeaseId());
       entriesByDeadline.remove(entry);
     }

@@ -13,10 +13,12 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.testing.process.ProcessCluster;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -96,6 +98,45 @@ class MixedFullLogTest {
                       30)
                   .waitForSuccess())
           .containsExactly("assigned");
+    }
+  }
+
+  /**
+   * The other side's matches arrive when the log is full, and each server then needs 6 of 8 MiB.
+   */
+  @Test
+  void offlineSessionBelowItsQuotaKeepsItsMessagesThroughTheMergeOfFullSides() throws IOException {
+    cluster = harness.start(ClusterSpec.create(2, 2).withSettings(Map.of("logBudget", "64MiB")));
+    String address = cluster.describeServer("site1-1").mqtt();
+    new SessionClient(address, "board", 3600, "track/#").close();
+    List<MeridelClient> clients =
+        Stream.of("site1", "site2")
+            .map(site -> harness.connectClient(harness.createClientOptions(site)))
+            .toList();
+    publish(clients.getFirst(), createMessage("bulk", 1));
+    waitForStatus("site1,site2", status -> status.path("stableCount").asLong() == storedCount);
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    cluster.waitForView("site1", TIMEOUT);
+    for (MeridelClient client : clients) {
+      for (int count = 0; count < 24; count++) {
+        publish(client, createMessage("track/7", 128 << 10));
+      }
+      publishUntilRefused(client);
+    }
+
+    cluster.changeNetwork(network -> network.heal("site1", "site2"));
+
+    waitForStatus(
+        "site1,site2",
+        status ->
+            status.path("acceptingSends").asBoolean()
+                && status.path("stableCount").asLong() == storedCount);
+    publish(
+        harness.connectClient(harness.createClientOptions("site1")),
+        OutgoingMessage.of("track/7", "last".getBytes(UTF_8)));
+    try (SessionClient board = new SessionClient(address, "board", 3600)) {
+      board.enableAcknowledgements();
+      assertThat(board.receivePayloads("last").size()).isEqualTo(2 * 24 + 1);
     }
   }
 

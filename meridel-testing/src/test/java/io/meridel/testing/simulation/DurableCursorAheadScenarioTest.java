@@ -1,14 +1,18 @@
 package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
+import static io.meridel.testing.simulation.DurableApp.listIds;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A copy pins the merged backlog behind its first unread message, although its cursor covers it.
@@ -20,10 +24,12 @@ class DurableCursorAheadScenarioTest {
   private final Simulation simulation = scenario.simulation;
   private final SimulatedServer first = scenario.getServer("site1-1");
   private final SimulatedServer second = scenario.getServer("site2-1");
-  private final DurableApp app = new DurableApp(simulation, first, NAME, "#");
+  private final List<SentMessage> messages = new ArrayList<>();
+  private DurableApp app;
 
   @Test
   void fullServerThatLacksTheCursorEndsTheAttachmentAndTheMergeCompletes() {
+    createApp("#");
     Runnable heal = splitSites();
     publishMessages(first, 125);
     Frontier cursor = app.read(app.attach(), Integer.MAX_VALUE);
@@ -40,21 +46,34 @@ class DurableCursorAheadScenarioTest {
     assertThat(completeMerge()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "replay-1", message = "the merge is complete")
-  void mergeCompletesAfterAcknowledgementsOnBothSides() {
+  @ParameterizedTest
+  @ValueSource(strings = {"#", "track/#"})
+  void mergeCompletesAfterAcknowledgementsOnBothSides(String filter) {
+    createApp(filter);
     acknowledgeOnBothSides();
 
     assertThat(completeMerge()).as("the merge is complete").isTrue();
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(Set.copyOf(app.received)).isEqualTo(Set.copyOf(listIds(messages)));
   }
 
   @Test
   void deletionCompletesTheMergeAfterAcknowledgementsOnBothSides() {
+    createApp("#");
     acknowledgeOnBothSides();
 
     getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
 
     simulation.waitUntil("the merge is complete", 30 * SECOND, this::isMerged);
+  }
+
+  private void createApp(String filter) {
+    app = new DurableApp(simulation, first, NAME, filter);
+    simulation.getSettings().messageDecorator =
+        message -> {
+          message.subject = DurableApp.SUBJECT;
+          message.randomizePadding(simulation.getRandom());
+        };
   }
 
   private void acknowledgeOnBothSides() {
@@ -69,12 +88,13 @@ class DurableCursorAheadScenarioTest {
     scenario.runFor(10 * SECOND);
   }
 
-  /** For up to 30 s, the app reads at each server that has delivered its cursor. */
+  /** For up to 30 s, the app reads at each server that has delivered its cursor or is full. */
   private boolean completeMerge() {
     for (int round = 0; round < 30 && !isMerged(); round++) {
       for (SimulatedServer server : List.of(first, second)) {
         Frontier start = app.moveTo(server).attach();
-        if (start != null && server.getNode().hasDelivered(start)) {
+        if (start != null
+            && (server.getNode().hasDelivered(start) || !server.getStatus().acceptingSends())) {
           app.acknowledge(app.read(start, Integer.MAX_VALUE));
         }
       }
@@ -105,7 +125,7 @@ class DurableCursorAheadScenarioTest {
   private void publishMessages(SimulatedServer server, int messageCount) {
     SimulatedClient client = simulation.addClient(server);
     for (int count = 0; count < messageCount; count++) {
-      client.publish(1, 20_000);
+      messages.addAll(client.publish(1, 20_000));
       scenario.runFor(SECOND / 40);
     }
     scenario.runFor(SECOND);
