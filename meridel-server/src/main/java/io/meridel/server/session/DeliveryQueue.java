@@ -83,11 +83,7 @@ final class DeliveryQueue {
 
   /** Takes ownership of {@code delivery}. */
   void add(Delivery delivery) {
-    add(delivery, false);
-  }
-
-  void add(Delivery delivery, boolean fromDisk) {
-    enqueue(delivery, fromDisk);
+    enqueue(delivery, false);
     scheduleDrain();
   }
 
@@ -102,7 +98,8 @@ final class DeliveryQueue {
     }
   }
 
-  private void enqueue(Delivery delivery, boolean fromDisk) {
+  /** Like {@link #add}, but the caller must call {@link #scheduleDrain} afterwards. */
+  void enqueue(Delivery delivery, boolean fromDisk) {
     int bytes = delivery.computeBytes();
     queuedBytes.addAndGet(bytes);
     total.charge(bytes);

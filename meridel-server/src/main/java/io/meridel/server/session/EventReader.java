@@ -40,6 +40,8 @@ final class EventReader {
   private boolean ended;
   private boolean readFromCache;
   private boolean stopping;
+  private boolean polling;
+  private long announcedCount;
   private long queuedCount;
   private long pendingBytes;
 
@@ -102,7 +104,16 @@ final class EventReader {
     this.limits = limits;
   }
 
+  /** Wakes the queue's consumer once, for all that it adds. */
   State poll() {
+    polling = true;
+    State state = pollEvents();
+    polling = false;
+    wakeConsumer();
+    return state;
+  }
+
+  private State pollEvents() {
     for (int count = 0; count < MAX_EVENTS_PER_POLL; count++) {
       if (ended) {
         return State.IDLE;
@@ -274,6 +285,16 @@ final class EventReader {
   private void complete(Slot slot, Delivery delivery) {
     slot.delivery = delivery;
     flushSlots();
+    if (!polling) {
+      wakeConsumer();
+    }
+  }
+
+  private void wakeConsumer() {
+    if (announcedCount != queuedCount) {
+      announcedCount = queuedCount;
+      queue.scheduleDrain();
+    }
   }
 
   private void flushSlots() {
@@ -289,7 +310,7 @@ final class EventReader {
       } else {
         ended = delivery instanceof Delivery.Failure;
         queuedCount++;
-        queue.add(delivery, slot.fromDisk);
+        queue.enqueue(delivery, slot.fromDisk);
       }
     }
   }
