@@ -1,5 +1,7 @@
 package io.meridel.client;
 
+import io.meridel.wire.client.PollModerator;
+
 import java.io.IOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
@@ -27,6 +29,7 @@ final class SelectorThread {
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos));
   private final AtomicBoolean sleeping = new AtomicBoolean();
+  private final PollModerator moderator = new PollModerator();
   private final long originNanos = System.nanoTime();
   private final int index;
 
@@ -105,6 +108,7 @@ final class SelectorThread {
   private void runRounds() {
     while (!stopped) {
       try {
+        moderator.awaitPoll(selector.keys().size());
         pollSockets();
         while (!timers.isEmpty() && timers.element().deadlineNanos() <= getNanos()) {
           timers.remove().task().run();

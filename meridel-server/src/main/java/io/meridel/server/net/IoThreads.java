@@ -1,5 +1,7 @@
 package io.meridel.server.net;
 
+import java.util.concurrent.ThreadFactory;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -30,20 +32,25 @@ public final class IoThreads implements AutoCloseable {
   private final int cores;
 
   public IoThreads(int cores) {
-    this("io", cores, createAllocator(cores));
+    this("io", cores, createAllocator(cores), false);
   }
 
-  private IoThreads(String name, int cores, PooledByteBufAllocator allocator) {
+  /** Creates threads that trade up to 2 ms of latency for fewer wake-ups once they have many sockets. */
+  public static IoThreads createForClients(int cores) {
+    return new IoThreads("io", cores, createAllocator(cores), true);
+  }
+
+  private IoThreads(String name, int cores, PooledByteBufAllocator allocator, boolean moderated) {
     this.cores = cores;
     this.allocator = allocator;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            cores <= 2 ? 1 : cores, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
+    int threadCount = cores <= 2 ? 1 : cores;
+    ThreadFactory threads = new DefaultThreadFactory(name);
+    group = moderated ? new ModeratedEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory()) : new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
   }
 
   /** Creates another group of as many threads, with the same buffer pool. */
   public IoThreads createSibling(String name) {
-    return new IoThreads(name, cores, allocator);
+    return new IoThreads(name, cores, allocator, false);
   }
 
   public EventLoopGroup getGroup() {
