@@ -69,8 +69,8 @@ final class Peer {
     return routes.computeIfAbsent(key, _ -> new Route(context, connector, this, key));
   }
 
-  Route selectRoute(Lane lane, int maxRouteCount) {
-    return pools.computeIfAbsent(lane, _ -> new RoutePool(this, lane, maxRouteCount)).selectRoute();
+  Route selectRoute(Lane lane, int maxRouteCount, int attachmentBytes) {
+    return pools.computeIfAbsent(lane, _ -> new RoutePool(this, lane, maxRouteCount)).selectRoute(attachmentBytes);
   }
 
   /**

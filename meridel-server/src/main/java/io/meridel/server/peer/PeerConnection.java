@@ -231,7 +231,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
     }
-    if (context.nodeThreadLanes().contains(hello.lane())) {
+    if (context.nodeThreadLanes().contains(hello.lane()) || RoutePool.isForSmallFrames(hello.lane(), hello.index())) {
       moving = true;
       handlerContext
           .channel()

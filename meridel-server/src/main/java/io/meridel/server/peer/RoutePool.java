@@ -24,17 +24,28 @@ final class RoutePool {
     addRoute();
   }
 
+  /**
+   * Returns whether the node's thread serves this connection, which is for frames whose copy costs
+   * less than the wake-up of an I/O thread.
+   */
+  static boolean isForSmallFrames(Lane lane, int index) {
+    return lane == Lane.LIVE && index == 0;
+  }
+
   /** Returns the first idle route, or else the least loaded. If all are busy, the pool doubles. */
-  Route selectRoute() {
+  Route selectRoute(int attachmentBytes) {
+    boolean skipsFirst =
+        isForSmallFrames(lane, 0)
+            && routes.getFirst().getPendingBytes() + attachmentBytes > SHARED_WRITE_BYTES;
     Route best = routes.getFirst();
     boolean growing = false;
-    for (Route route : routes) {
+    for (Route route : routes.subList(skipsFirst ? 1 : 0, routes.size())) {
       if (!route.isEstablished()) {
         route.open();
         growing = true;
       } else if (route.getUnwrittenBytes() == 0 && route.getPendingBytes() < SHARED_WRITE_BYTES) {
         return route;
-      } else if (!best.isEstablished() || route.getPendingBytes() < best.getPendingBytes()) {
+      } else if (!best.isEstablished() || (skipsFirst && best.equals(routes.getFirst())) || route.getPendingBytes() < best.getPendingBytes()) {
         best = route;
       }
     }
