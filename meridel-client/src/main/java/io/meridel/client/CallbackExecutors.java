@@ -1,5 +1,8 @@
 package io.meridel.client;
 
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -15,13 +18,36 @@ final class CallbackExecutors {
   private static final System.Logger LOGGER = System.getLogger(CallbackExecutors.class.getName());
   private static final long IDLE_THREAD_SECONDS = 2;
 
+  /** The values are weak too, since an executor refers to its factory. */
+  private static final Map<ThreadFactory, WeakReference<Executor>> EXECUTORS_BY_FACTORY =
+      new WeakHashMap<>();
+
   private CallbackExecutors() {}
 
   /**
-   * The executor takes every task. One for which no thread can be started waits for a later tick.
+   * Returns an executor that takes every task. One for which no thread can be started waits for a
+   * later tick. The clients with one {@code factory} share their threads.
    */
   static Executor createExecutor(ThreadFactory factory) {
-    Executor threads = createThreads(factory);
+    Executor shared = getSharedExecutor(factory);
+    return task -> {
+      if (!SelectorThread.tryBatchCallback(shared, task)) {
+        shared.execute(task);
+      }
+    };
+  }
+
+  private static synchronized Executor getSharedExecutor(ThreadFactory factory) {
+    WeakReference<Executor> reference = EXECUTORS_BY_FACTORY.get(factory);
+    Executor executor = reference == null ? null : reference.get();
+    if (executor == null) {
+      executor = createRetryingExecutor(createThreads(factory));
+      EXECUTORS_BY_FACTORY.put(factory, new WeakReference<>(executor));
+    }
+    return executor;
+  }
+
+  private static Executor createRetryingExecutor(Executor threads) {
     return task -> {
       if (!tryExecute(threads, task)) {
         Ticker.register(

@@ -155,8 +155,8 @@ public final class ClientOptions {
   }
 
   /**
-   * Creates the threads that connect and run callbacks. Pass a virtual thread factory for many
-   * clients in a JVM.
+   * Creates the threads that connect and run callbacks. Clients with the same factory share their
+   * callback threads. Pass one virtual thread factory for thousands of clients in a JVM.
    */
   public ClientOptions setThreadFactory(ThreadFactory threadFactory) {
     this.threadFactory = threadFactory;

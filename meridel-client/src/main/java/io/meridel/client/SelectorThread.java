@@ -1,7 +1,6 @@
 package io.meridel.client;
 
 import io.meridel.wire.client.PollModerator;
-
 import java.io.IOException;
 import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +24,18 @@ final class SelectorThread {
   private static final @Nullable SelectorThread[] THREADS =
       new SelectorThread[Math.max(1, Runtime.getRuntime().availableProcessors() / 2)];
 
+  /** With fewer sockets a round has too few callbacks to pay for their wait until its end. */
+  private static final int MIN_BATCHING_SOCKET_COUNT = 32;
+
+  private static final ThreadLocal<SelectorThread> CURRENT = new ThreadLocal<>();
+
   private final Selector selector = Selector.open();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos));
   private final AtomicBoolean sleeping = new AtomicBoolean();
   private final PollModerator moderator = new PollModerator();
+  private final CallbackBatches callbacks = new CallbackBatches(this::schedule);
   private final long originNanos = System.nanoTime();
   private final int index;
 
@@ -62,6 +68,18 @@ final class SelectorThread {
     }
     Objects.requireNonNull(selected).userCount++;
     return selected;
+  }
+
+  /**
+   * Returns false unless the caller is a selector thread that starts {@code task} after its round.
+   */
+  static boolean tryBatchCallback(Executor executor, Runnable task) {
+    SelectorThread thread = CURRENT.get();
+    if (thread == null || thread.selector.keys().size() < MIN_BATCHING_SOCKET_COUNT) {
+      return false;
+    }
+    thread.callbacks.addTask(executor, task);
+    return true;
   }
 
   /** Called on this thread. */
@@ -106,14 +124,17 @@ final class SelectorThread {
   }
 
   private void runRounds() {
-    while (!stopped) {
+    CURRENT.set(this);
+    while (!stopped || !timers.isEmpty()) {
       try {
         moderator.awaitPoll(selector.keys().size());
         pollSockets();
+        callbacks.startTasks();
         while (!timers.isEmpty() && timers.element().deadlineNanos() <= getNanos()) {
           timers.remove().task().run();
         }
         runTasks();
+        callbacks.startTasks();
       } catch (Throwable e) {
         // The other connections of this thread must outlive a failure such as a full heap.
         logFailure(e);

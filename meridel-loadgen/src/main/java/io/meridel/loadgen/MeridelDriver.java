@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
@@ -37,6 +38,7 @@ public final class MeridelDriver implements Driver, AutoCloseable {
   /** The overload timeout for a plan with rate steps, whose excess must not outlast its step. */
   public static final Duration RATE_STEP_OVERLOAD_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final ThreadFactory VIRTUAL_THREADS = Thread.ofVirtual().factory();
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
@@ -110,12 +112,10 @@ public final class MeridelDriver implements Driver, AutoCloseable {
     ClientOptions options = optionsFactory.apply(addresses).setPublishTimeout(Duration.ofDays(7));
     if (mode == Mode.MANY_CONNECTIONS) {
       // At the default failover timeout, the pings of 10,000 idle clients take several cores.
-      options
-          .setThreadFactory(Thread.ofVirtual().factory())
-          .setFailoverTimeout(Duration.ofSeconds(4));
+      options.setThreadFactory(VIRTUAL_THREADS).setFailoverTimeout(Duration.ofSeconds(4));
     }
     if (mode == Mode.MANY_FAULT_TOLERANT) {
-      options.setThreadFactory(Thread.ofVirtual().factory());
+      options.setThreadFactory(VIRTUAL_THREADS);
     }
     LongAdder storedCount = storedCounts.get(serverIndex);
     return new ClientPublisher(

@@ -28,8 +28,10 @@ public enum RefusalReason {
   /** The message would make the retained state exceed its quota. */
   RETAINED_QUOTA;
 
+  private final String code = name().toLowerCase(Locale.ROOT);
+
   /** Returns the code that users see, such as {@code budget_full}. */
   public String getCode() {
-    return name().toLowerCase(Locale.ROOT);
+    return code;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,10 +19,11 @@ import java.util.function.Consumer;
 /** An app on the Java client. Virtual threads let one process hold thousands of them. */
 record NativeApp(MeridelClient client, AtomicLong refusedCount, AtomicBoolean hasRefusal)
     implements App {
+  private static final ThreadFactory THREADS = Thread.ofVirtual().factory();
+
   static App connect(List<String> addresses, String subject, Consumer<ByteBuffer> receiver) {
     MeridelClient client =
-        MeridelClient.connect(
-            new ClientOptions(addresses).setThreadFactory(Thread.ofVirtual().factory()));
+        MeridelClient.connect(new ClientOptions(addresses).setThreadFactory(THREADS));
     client.subscribe(
         new SubscriptionOptions().addFilter(subject).setBorrowMessages(true),
         message -> receiver.accept(message.getPayloadView()));

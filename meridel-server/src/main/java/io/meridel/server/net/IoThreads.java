@@ -1,7 +1,5 @@
 package io.meridel.server.net;
 
-import java.util.concurrent.ThreadFactory;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -18,6 +16,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -35,7 +34,10 @@ public final class IoThreads implements AutoCloseable {
     this("io", cores, createAllocator(cores), false);
   }
 
-  /** Creates threads that trade up to 2 ms of latency for fewer wake-ups once they have many sockets. */
+  /**
+   * Creates threads that trade up to 2 ms of latency for fewer wake-ups once they have many
+   * sockets.
+   */
   public static IoThreads createForClients(int cores) {
     return new IoThreads("io", cores, createAllocator(cores), true);
   }
@@ -45,7 +47,10 @@ public final class IoThreads implements AutoCloseable {
     this.allocator = allocator;
     int threadCount = cores <= 2 ? 1 : cores;
     ThreadFactory threads = new DefaultThreadFactory(name);
-    group = moderated ? new ModeratedEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory()) : new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
+    group =
+        moderated
+            ? new ModeratedEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory())
+            : new MultiThreadIoEventLoopGroup(threadCount, threads, EpollIoHandler.newFactory());
   }
 
   /** Creates another group of as many threads, with the same buffer pool. */

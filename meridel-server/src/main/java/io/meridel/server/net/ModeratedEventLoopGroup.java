@@ -15,7 +15,8 @@ final class ModeratedEventLoopGroup extends MultiThreadIoEventLoopGroup {
   }
 
   @Override
-  protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... arguments) {
+  protected IoEventLoop newChild(
+      Executor executor, IoHandlerFactory handlers, Object... arguments) {
     PollModerator moderator = new PollModerator();
     return new SingleThreadIoEventLoop(this, executor, handlers) {
       @Override

@@ -70,7 +70,9 @@ final class Peer {
   }
 
   Route selectRoute(Lane lane, int maxRouteCount, int attachmentBytes) {
-    return pools.computeIfAbsent(lane, _ -> new RoutePool(this, lane, maxRouteCount)).selectRoute(attachmentBytes);
+    return pools
+        .computeIfAbsent(lane, _ -> new RoutePool(this, lane, maxRouteCount))
+        .selectRoute(attachmentBytes);
   }
 
   /**

@@ -231,7 +231,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
     }
-    if (context.nodeThreadLanes().contains(hello.lane()) || RoutePool.isForSmallFrames(hello.lane(), hello.index())) {
+    if (context.nodeThreadLanes().contains(hello.lane())
+        || RoutePool.isForSmallFrames(hello.lane(), hello.index())) {
       moving = true;
       handlerContext
           .channel()

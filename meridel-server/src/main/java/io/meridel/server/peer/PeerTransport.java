@@ -86,7 +86,8 @@ public final class PeerTransport implements Network {
                 lane,
                 destination.site().equals(context.self().site())
                     ? dataConnectionCount
-                    : PeerHello.MAX_CONNECTIONS_PER_LANE, frame.getAttachment() == null ? 0 : frame.getAttachment().size())
+                    : PeerHello.MAX_CONNECTIONS_PER_LANE,
+                frame.getAttachment() == null ? 0 : frame.getAttachment().size())
             : peer.getRoute(new Route.Key(lane, index));
     route.enqueue(frame);
     unflushed.add(route);

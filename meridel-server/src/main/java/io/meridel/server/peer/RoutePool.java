@@ -45,7 +45,9 @@ final class RoutePool {
         growing = true;
       } else if (route.getUnwrittenBytes() == 0 && route.getPendingBytes() < SHARED_WRITE_BYTES) {
         return route;
-      } else if (!best.isEstablished() || (skipsFirst && best.equals(routes.getFirst())) || route.getPendingBytes() < best.getPendingBytes()) {
+      } else if (!best.isEstablished()
+          || (skipsFirst && best.equals(routes.getFirst()))
+          || route.getPendingBytes() < best.getPendingBytes()) {
         best = route;
       }
     }

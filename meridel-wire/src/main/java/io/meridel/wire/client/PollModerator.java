@@ -30,7 +30,8 @@ public final class PollModerator {
   long computeDelayNanos(int socketCount, long nowNanos) {
     long intervalNanos = Math.min(MAX_INTERVAL_NANOS, socketCount * INTERVAL_NANOS_PER_SOCKET);
     long delayNanos =
-        intervalNanos + Math.max(-BURST_POLL_COUNT * intervalNanos, Math.min(0, nextPollNanos - nowNanos));
+        intervalNanos
+            + Math.max(-BURST_POLL_COUNT * intervalNanos, Math.min(0, nextPollNanos - nowNanos));
     nextPollNanos = nowNanos + delayNanos;
     return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
   }
