@@ -1,15 +1,16 @@
 #!/usr/bin/python3
 """A crew app over MQTT 5 with the Paho client (Debian: python3-paho-mqtt).
 
-    crew.py --servers HOST:PORT,... assign --desk NAME --sequence N [--after TOKEN] TRAIN DRIVER
+    crew.py --servers HOST:PORT,... assign --record FILE [--after TOKEN] TRAIN DRIVER
     crew.py --servers HOST:PORT,... board --state FILE [--count N] [--from earliest|latest]
 
-`assign` names its message by desk and sequence, so repeating it after a failure, at any server, is
-delivered once. Repeat it with the same `--after`, the output of `meridel token` from before the
-first attempt, and it also stays behind the other desks' earlier assignments across a split. Without
-it, a desk that has changed sites is held while its previous site is cut off. `board` saves its
-cursor together with the assignments, so it applies each message once however often it is killed and
-whichever server it uses next. A secured cluster also needs `--credentials FILE` before the command.
+`assign` writes its producer id and first token to a new FILE before it publishes. Repeating the
+command with that FILE, after any failure and at any server, is a resend and is delivered once.
+With `--after`, it also follows the message of that token.
+
+`board` saves its cursor together with the assignments, so it applies each message once however
+often it is killed and whichever server it uses next. A secured cluster also needs
+`--credentials FILE` before the command.
 """
 
 import argparse
@@ -33,9 +34,9 @@ KEEP_ALIVE_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.2
 
 
-def create_properties(packet_type: int, values: dict[str, str]) -> Any:
+def create_properties(packet_type: int, values: list[tuple[str, str]]) -> Any:
     properties = Properties(packet_type)
-    properties.UserProperty = list(values.items())
+    properties.UserProperty = values
     return properties
 
 
@@ -69,7 +70,8 @@ def run_with_failover(
         client = create_client(arguments.credentials)
         prepare(client)
         try:
-            client.connect(host, int(port), KEEP_ALIVE_SECONDS, clean_start=True)
+            enable = create_properties(PacketTypes.CONNECT, [("meridel-enable", "true")])
+            client.connect(host, int(port), KEEP_ALIVE_SECONDS, clean_start=True, properties=enable)
         except OSError as error:
             print(f"{server}: {error}", file=sys.stderr)
         else:
@@ -85,18 +87,37 @@ def run_with_failover(
         time.sleep(RETRY_DELAY_SECONDS)
 
 
-def assign_driver(arguments: argparse.Namespace) -> None:
-    acknowledged_ids: list[int] = []
-    # Even an empty token asks the server to refuse a wrong number, and not to take it for a header.
-    values = {
-        "producer": arguments.desk,
-        "sequence": str(arguments.sequence),
-        "after": "",
-    }
-    if arguments.after:
-        values["first-token"] = arguments.after
+def is_accepted(reason_code: Any, properties: Any) -> bool:
+    """Check a CONNACK. A server that has no token in it would ignore Meridel's properties."""
+    if reason_code != 0:
+        print_reason(None, None, reason_code, properties)
+        return False
+    if "meridel-token" not in dict(getattr(properties, "UserProperty", [])):
+        sys.exit("the server is not Meridel 0.4.0 or later")
+    return True
 
-    def publish_assignment(client: Any, *_: Any) -> None:
+
+def assign_driver(arguments: argparse.Namespace) -> None:
+    assignment = {"train": arguments.train, "driver": arguments.driver, "after": arguments.after}
+    acknowledged_ids: list[int] = []
+
+    def publish_assignment(client: Any, _data: Any, _flags: Any, code: Any, connack: Any) -> None:
+        if not is_accepted(code, connack):
+            return
+        resend = arguments.record.exists()
+        if not resend:
+            issued = dict(connack.UserProperty)
+            save_state(arguments.record, {"assignment": assignment, "issued": issued})
+        record = load_state(arguments.record)
+        if record["assignment"] != assignment:
+            sys.exit(f"--record {arguments.record} is of another assignment; give a new file")
+        values = [
+            ("meridel-producer", record["issued"]["meridel-producer"]),
+            ("meridel-sequence", "1"),
+            ("meridel-first-token", record["issued"]["meridel-token"]),
+            ("meridel-first-token", arguments.after),
+            ("meridel-resend", json.dumps(resend)),
+        ]
         properties = create_properties(PacketTypes.PUBLISH, values)
         subject = SUBJECT_PREFIX + arguments.train
         client.publish(subject, arguments.driver, qos=1, properties=properties)
@@ -109,39 +130,51 @@ def assign_driver(arguments: argparse.Namespace) -> None:
     print("stored")
 
 
+def load_state(path: Path) -> Any:
+    return json.loads(path.read_text(encoding="utf-8-sig"))
+
+
 def save_state(path: Path, state: dict[str, Any]) -> None:
-    """Replace the file atomically, so that the cursor always matches the assignments."""
+    """Replace the file atomically, and durably."""
     temporary_path = path.with_name(path.name + ".tmp")
     with temporary_path.open("w", encoding="utf-8") as output:
         json.dump(state, output)
         output.flush()
         os.fsync(output.fileno())
     temporary_path.replace(path)
+    directory = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
 
 
 def show_board(arguments: argparse.Namespace) -> None:
     state: dict[str, Any] = {"cursor": arguments.start or "earliest", "count": 0, "drivers": {}}
     if arguments.state.exists():
-        state = json.loads(arguments.state.read_text(encoding="utf-8-sig"))
+        state = load_state(arguments.state)
 
     def is_done() -> bool:
         return arguments.count is not None and state["count"] >= arguments.count
 
-    def subscribe(client: Any, *_: Any) -> None:
+    def subscribe(client: Any, _data: Any, _flags: Any, code: Any, connack: Any) -> None:
+        if not is_accepted(code, connack):
+            return
         # Without progress messages, the log could be trimmed past the cursor of a quiet board.
-        values = {"from": state["cursor"], "progress": CURSOR_TOPIC}
+        values = [("meridel-from", state["cursor"]), ("meridel-progress", "true")]
         properties = create_properties(PacketTypes.SUBSCRIBE, values)
         client.subscribe(SUBJECT_PREFIX + "#", qos=1, properties=properties)
 
     def apply_assignment(_client: Any, _data: Any, message: Any) -> None:
         if is_done():
             return
-        losses = [value for key, value in message.properties.UserProperty if key == "lost"]
+        properties = message.properties.UserProperty
+        losses = [value for key, value in properties if key == "meridel-lost"]
         if "trimmed history" in losses and arguments.start is None:
             sys.exit("older messages are trimmed; pass --from earliest or --from latest")
         for loss in losses:
             print(f"the board may be incomplete: lost {loss}", file=sys.stderr)
-        state["cursor"] = dict(message.properties.UserProperty)["cursor"]
+        state["cursor"] = dict(properties)["meridel-cursor"]
         if message.topic == CURSOR_TOPIC:
             save_state(arguments.state, state)
             return
@@ -164,8 +197,7 @@ def main() -> None:
     parser.add_argument("--credentials", type=Path, help="a file from 'meridel user add'")
     commands = parser.add_subparsers(required=True)
     assign = commands.add_parser("assign", help="publish one assignment")
-    assign.add_argument("--desk", required=True, help="the producer's name")
-    assign.add_argument("--sequence", required=True, type=int, help="1, 2, ... for each desk")
+    assign.add_argument("--record", required=True, type=Path, help="a file for this assignment")
     assign.add_argument("--after", default="", help="a token that every attempt depends on")
     assign.add_argument("--timeout", type=float, default=60, help="seconds (default: 60)")
     assign.add_argument("train")

@@ -2,12 +2,10 @@ package io.meridel.core;
 
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.UnknownPast;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +24,6 @@ public interface Publisher {
    *     retained messages is in an envelope of {@code RetainedBlocks}.
    */
   void publish(long firstSequence, int count, Frontier token, SharedBuffer block);
-
-  /**
-   * Publishes a run of a named producer. It is refused as a whole if any of its messages is.
-   *
-   * @param messages a run for each message, with the id that {@link NamedIds} defines
-   */
-  void publishNamed(
-      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block);
 
   /** Ends the session. Runs without an outcome may still be delivered. */
   void close();
@@ -65,16 +55,11 @@ public interface Publisher {
       return false;
     }
 
-    default UnknownPast getUnknownPast() {
-      return UnknownPast.DEFAULT;
-    }
-
     /**
-     * Returns the token of the retained values that the possible resend at {@code firstSequence}
-     * must replace to fit the quota. It is called once for each such run.
+     * Returns the servers whose deliveries the first run must follow, although its token may not.
      */
-    default Frontier takeRequiredReplacement(long firstSequence) {
-      return Frontier.EMPTY;
+    default PreviousServers getPreviousServers() {
+      return PreviousServers.NONE;
     }
 
     /** Returns the fence of a producer whose client resends under new ids, or null. */
@@ -107,14 +92,13 @@ public interface Publisher {
    * One run is on two disks. This copy of its message at index {@code i} has the token {@code
    * dependencies.advance(stream, streamSequence + i)}, which the producer's next run must follow.
    *
-   * @param runs the ids of the messages: one run, or one for each message of a named producer
    * @param storedOn the names of the two servers
    * @param held whether the run waits for predecessors that are unreachable
    * @param firstCopies the delivered copies of its messages that precede this one, and follow the
    *     client's previous outcome
    */
   record Stored(
-      List<ProducerRun> runs,
+      ProducerRun run,
       long stream,
       long streamSequence,
       Frontier dependencies,
@@ -131,21 +115,21 @@ public interface Publisher {
 
     /** Returns the token that the app gets for the run's last message. */
     public Frontier getLastToken() {
-      return getToken(runs.getLast().getLastSequence());
+      return getToken(run.getLastSequence());
     }
 
     public Stored withFirstCopies(List<FirstCopy> copies) {
       return copies.equals(firstCopies)
           ? this
-          : new Stored(runs, stream, streamSequence, dependencies, storedOn, held, copies);
+          : new Stored(run, stream, streamSequence, dependencies, storedOn, held, copies);
     }
 
     public long firstSequence() {
-      return runs.getFirst().firstSequence();
+      return run.firstSequence();
     }
 
     public int count() {
-      return Math.toIntExact(runs.getLast().getLastSequence() - firstSequence() + 1);
+      return run.count();
     }
   }
 

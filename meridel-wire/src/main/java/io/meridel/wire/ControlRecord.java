@@ -52,12 +52,13 @@ public sealed interface ControlRecord {
 
   /**
    * The numbers of {@code name} up to {@code lastSequence} are delivered, and have no digests. With
-   * 0, it says that a held message of the name may wait for such a number.
+   * 0, it says that a held message of the name may wait for such a number. Only releases 0.2.0 and
+   * 0.3.0 have written this.
    */
   @Tag(40)
   record UndigestedPrefix(ProducerId name, long lastSequence) implements ControlRecord {}
 
-  /** {@code token} is of the producer's message that the first one of {@code stream} waited for. */
+  /** Only releases 0.2.0 and 0.3.0 have written this. It has no effect. */
   @Tag(41)
   record GapPredecessor(long stream, Frontier token) implements ControlRecord {}
 

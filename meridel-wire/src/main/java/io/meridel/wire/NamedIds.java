@@ -1,8 +1,8 @@
 package io.meridel.wire;
 
 /**
- * The ids of a named producer. All share the high half of the name's hash, and have a tag in the
- * top 24 bits of the low half.
+ * The ids of a named producer, which only the stored batches of releases 0.2.0 and 0.3.0 have. All
+ * share the high half of the name's hash, and have a tag in the top 24 bits of the low half.
  *
  * <p>In a batch header each message is a run of its own, whose id ends with 40 bits of a digest of
  * its name, number and content. So a mark for that id makes a resend a duplicate and a different
@@ -10,11 +10,6 @@ package io.meridel.wire;
  * before its digests.
  */
 public final class NamedIds {
-  /** A server keeps at least the digests of this many numbers below a name's highest. */
-  public static final int MIN_RETAINED_DIGESTS = 8192;
-
-  /** Bounds a named run, since a batch header lists each of its messages. */
-  public static final int MAX_RUN_MESSAGES = 512;
 
   public static final int DIGEST_BYTES = 5;
 
@@ -32,12 +27,6 @@ public final class NamedIds {
   public static final ProducerId END_KEY = new ProducerId(0, EXPIRY);
 
   private NamedIds() {}
-
-  /** Returns the id of a message of {@code name}, from the leading bits of its {@code digest}. */
-  public static ProducerId createDigestId(ProducerId name, long digest) {
-    long bits = digest >>> (Long.SIZE - DIGEST_BITS);
-    return new ProducerId(name.high(), Math.max(FIRST_DIGEST, TAG + bits));
-  }
 
   /**
    * Returns the key of the mark of a named {@code message}. A name's keys ascend with its numbers,

@@ -16,10 +16,10 @@ public enum RefusalReason {
   NOT_AUTHORIZED,
   INVALID_MESSAGE,
 
-  /** The named producer has stored a different message with this number. */
+  /** A client has given a used number, or a producer id that takes no new messages. */
   SEQUENCE_CONFLICT,
 
-  /** The named producer has used this number, too long ago to compare the content. */
+  /** Only servers up to release 0.3.0 give this, to named producers. */
   SEQUENCE_EXPIRED,
 
   /** The message waited too long for its producer's share of an overloaded cluster. */

@@ -3,11 +3,10 @@ package io.meridel.wire;
 /**
  * Where the runs of a session may have causes that their tokens lack.
  *
- * @param lastResendSequence the highest number that an earlier process may have transmitted with a
- *     token that is lost, or 0
+ * @param lastResendSequence ignored since release 0.4.0
  */
 public record UnknownPast(PreviousServers servers, long lastResendSequence) {
-  /** The {@code lastResendSequence} of an app that has not declared which numbers are new. */
+  /** The {@code lastResendSequence} that a server of release 0.3.0 expects. */
   public static final long UNDECLARED_SEQUENCE = Frontier.MAX_SEQUENCE;
 
   /** Applies to a client that states nothing. */

@@ -128,7 +128,7 @@ class ParserFuzzTest {
         .isPositive();
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
-            createBlock(), new RetainedBlocks.Context(FRONTIER, FRONTIER, 1, false, true));
+            createBlock(), new RetainedBlocks.Context(FRONTIER, FRONTIER, 1, false));
     assertThatThrownBy(() -> MessageBlock.validate(envelope, 3, MessageLimits.DEFAULT))
         .isInstanceOf(MalformedDataException.class);
   }

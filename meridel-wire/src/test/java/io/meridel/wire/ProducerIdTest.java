@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class ProducerIdTest {
   @Test
   void generatedIdNeverHasTheTagOfNamedIds() {
-    long tagged = NamedIds.createDigestId(new ProducerId(1, 1), -1).low();
+    long tagged = NamedIds.END_KEY.low();
     assertThat(NamedIds.isNamed(ProducerId.generate(() -> tagged))).isFalse();
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Resumes with the user property {@code from} at a random server every few seconds. */
+/** Resumes with the user property {@code meridel-from} at a random server every few seconds. */
 final class Mqtt5Subscriber {
   private final Recording recording;
   private final DeliveryLog log;
@@ -37,13 +37,20 @@ final class Mqtt5Subscriber {
               context -> handleError(index, context.getCause()));
       client.publishes(MqttGlobalPublishFilter.ALL, publish -> handlePublish(index, publish));
       try {
-        client.connectWith().keepAlive(Cluster.TIMEOUT_SECONDS).send().get();
+        client
+            .connectWith()
+            .keepAlive(Cluster.TIMEOUT_SECONDS)
+            .userProperties()
+            .add("meridel-enable", "true")
+            .applyUserProperties()
+            .send()
+            .get();
         client
             .subscribeWith()
             .topicFilter(recording.getFilters(log.kind).getFirst())
             .qos(MqttQos.AT_LEAST_ONCE)
             .userProperties()
-            .add("from", from)
+            .add("meridel-from", from)
             .applyUserProperties()
             .send()
             .get(Cluster.TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -67,11 +74,11 @@ final class Mqtt5Subscriber {
     }
     log.addMessage(publish.getTopic().toString(), publish.getPayloadAsBytes(), "");
     publish.getUserProperties().asList().stream()
-        .filter(property -> property.getName().toString().equals("cursor"))
+        .filter(property -> property.getName().toString().equals("meridel-cursor"))
         .findFirst()
         .ifPresentOrElse(
             property -> cursor = property.getValue().toString(),
-            () -> log.addAnomaly("PUBLISH lacks the user property cursor"));
+            () -> log.addAnomaly("PUBLISH lacks the user property meridel-cursor"));
   }
 
   private synchronized void handleError(int index, @Nullable Throwable error) {

@@ -3,12 +3,9 @@ package io.meridel.core.admission;
 import io.meridel.core.Publisher;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Function;
 
 /** Queues one producer's runs until their admission, and tells the producer while it waits. */
@@ -59,16 +56,6 @@ final class QueuedPublisher implements Publisher, Publisher.Listener, FairQueue.
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
     enqueueRun(
         firstSequence, count, block, () -> target.publish(firstSequence, count, token, block));
-  }
-
-  @Override
-  public void publishNamed(
-      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
-    enqueueRun(
-        messages.getFirst().firstSequence(),
-        messages.size(),
-        block,
-        () -> target.publishNamed(messages, history, token, block));
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class Deliverer {
   private final DeliveryState state;
   private final MessageCounts counts;
   private final GrantPolicy grantPolicy;
-  private final GapPredecessors gaps;
+
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
   private final BacklogWaits waits = new BacklogWaits();
@@ -76,9 +76,8 @@ public final class Deliverer {
       DeliveryRule rule,
       DeliveryState state,
       MessageCounts counts,
-      GrantPolicy grantPolicy,
-      GapPredecessors gaps) {
-    this.gaps = gaps;
+      GrantPolicy grantPolicy) {
+
     this.context = context;
     this.streams = streams;
     this.journal = journal;
@@ -318,7 +317,6 @@ public final class Deliverer {
         scheduler.wake(queue);
         scheduler.wakeDependents(queue.getStream());
         scheduler.wakeSuccessors(entry.header());
-        gaps.onDelivered(entry.header());
       }
     }
     return runCount >= MAX_RUNS_PER_RECORD;
@@ -356,7 +354,7 @@ public final class Deliverer {
       return entry;
     }
     scheduler.block(queue, blockReason);
-    gaps.onBlocked(entry.header());
+
     grantPolicy.setAwaitingGrant(stream, blockReason instanceof DeliveryRule.Paced);
     if (blockReason instanceof DeliveryRule.MissingDependency missing
         && rule.isUrgent(queue, entry)) {

@@ -51,7 +51,7 @@ public final class DeliveryState {
   /** Decides which messages of the next batch are duplicates, and applies its delivery. */
   DeliveredBatch deliver(BatchHeader header, long lastSequence) {
     Log log = context.getLog();
-    List<Integer> duplicateCounts = marks.raiseMarks(header.runs(), header.site());
+    List<Integer> duplicateCounts = marks.raiseMarks(header.runs());
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
         new DeliveredBatch(
@@ -79,7 +79,7 @@ public final class DeliveryState {
   /** Applies a delivery from the journal record at {@code journalIndex} again. */
   public void replay(DeliveredBatch batch, long journalIndex) {
     if (context.isEnabled(Rule.PERSIST_PRODUCER_MARKS)) {
-      marks.raiseMarks(batch.runs(), streams.get(batch.stream()).getSite());
+      marks.raiseMarks(batch.runs());
     }
     apply(batch, journalIndex);
   }
@@ -89,7 +89,7 @@ public final class DeliveryState {
     if (batch.firstSequence() == 1) {
       streams.markFirstDelivery(stream, batch.opening(), journalIndex);
       if (stream.isSideStream()
-          && Stripes.decodeIndex(batch.stream()) == Stripes.SINGLE_PRODUCER_INDEX
+          && Stripes.decodeIndex(batch.stream()) == Stripes.NAMED_GAP_INDEX
           && !batch.isLoss()) {
         ProducerRun run = batch.runs().getFirst();
         controlHandler.apply(

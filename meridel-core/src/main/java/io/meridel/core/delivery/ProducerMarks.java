@@ -25,10 +25,11 @@ final class ProducerMarks {
    * Records the delivery of {@code producerRuns}. Returns for each how many of its leading messages
    * were delivered earlier, or an empty list if none was.
    */
-  List<Integer> raiseMarks(List<ProducerRun> producerRuns, String site) {
+  List<Integer> raiseMarks(List<ProducerRun> producerRuns) {
     ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
     log.prefetchProducerMarks(runs);
     ProducerRuns.Cursor run = runs.createCursor();
+
     List<Integer> duplicateCounts = List.of();
     for (int index = 0; run.advance(); index++) {
       long firstSequence = run.getFirstSequence();
@@ -36,7 +37,7 @@ final class ProducerMarks {
       long low = run.getProducerLow();
       long mark;
       if (NamedIds.hasNameTag(low)) {
-        mark = raiseNamedMark(run.createRun(), site);
+        mark = namedMarks.raiseMark(run.createRun());
       } else {
         mark = log.raiseProducerMark(run.getProducerHigh(), low, firstSequence + count - 1);
         if (mark + 1 < firstSequence) {
@@ -51,14 +52,5 @@ final class ProducerMarks {
       }
     }
     return duplicateCounts;
-  }
-
-  /** Returns the previous mark. */
-  private long raiseNamedMark(ProducerRun run, String site) {
-    long mark = namedMarks.getMark(run);
-    if (run.getLastSequence() > mark) {
-      namedMarks.raiseMark(run, site);
-    }
-    return mark;
   }
 }

@@ -212,7 +212,7 @@ public record JournalRecord(JournalPosition before, Event event) {
   @Tag(97)
   public record ConfigFetched(ControlRecord.ConfigEntry entry) implements Event {}
 
-  /** A possible resend without a token may replace the retained values of {@code frontier}. */
+  /** Only release 0.3.0 has written this. It has no effect. */
   @Tag(72)
   public record CommonPastAdvanced(Frontier frontier) implements Event {}
 

@@ -12,10 +12,7 @@ public final class FrontierAnswers {
 
   /** Returns the answer, or null if it needs {@link #answerQuery}. Thread-safe. */
   public static @Nullable SessionFrontier findImmediateAnswer(Node node, GetFrontier query) {
-    Frontier frontier =
-        query.previousServers().isEmpty() && query.subjectHashes().isEmpty()
-            ? node.findServingFrontier()
-            : null;
+    Frontier frontier = query.previousServers().isEmpty() ? node.findServingFrontier() : null;
     return frontier == null ? null : new SessionFrontier(query.session(), frontier, true);
   }
 
@@ -35,7 +32,7 @@ public final class FrontierAnswers {
             callback.accept(
                 new SessionFrontier(
                     query.session(),
-                    node.captureFrontier(query.subjectHashes()),
+                    node.captureFrontier(),
                     query.previousServers().isEmpty() && node.isServing()));
     if (query.previousServers().isEmpty()) {
       answerAtOnce.run();
@@ -43,7 +40,6 @@ public final class FrontierAnswers {
     }
     node.captureFrontierAfter(
         query.previousServers(),
-        query.subjectHashes(),
         onWaiting,
         frontier -> {
           if (frontier == null) {

@@ -15,7 +15,6 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.PeerFrame;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +58,10 @@ public interface Node {
   Publisher openPublisher(ProducerId producer, Publisher.Listener listener);
 
   /**
-   * Returns the past of a message that is published now: what this server has delivered, and the
-   * acknowledged values that retained messages with {@code subjectHashes} replace. A publisher that
-   * puts it into the token of every copy gives all copies that past.
+   * Returns the past of a message that is published now: what this server has delivered. A
+   * publisher that puts it into the token of every copy gives all copies that past.
    */
-  Frontier captureFrontier(Collection<Long> subjectHashes);
+  Frontier captureFrontier();
 
   /**
    * Like {@link #captureFrontier}, for a client whose {@code previousServers} gave it no frontier.
@@ -73,10 +71,7 @@ public interface Node {
    * @param onWaiting runs several times a second until {@code callback} does
    */
   void captureFrontierAfter(
-      PreviousServers previousServers,
-      Collection<Long> subjectHashes,
-      Runnable onWaiting,
-      Consumer<@Nullable Frontier> callback);
+      PreviousServers previousServers, Runnable onWaiting, Consumer<@Nullable Frontier> callback);
 
   /** Returns whether this server has caught up, and the members list it. */
   boolean isServing();
@@ -89,13 +84,10 @@ public interface Node {
   @Nullable Frontier findServingFrontier();
 
   /** Returns {@link #captureFrontier}, or null while this server is catching up. */
-  @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes);
+  @Nullable Frontier findCurrentFrontier();
 
-  /** Returns whether a copy of each message of {@code runs} is delivered here. */
-  boolean hasDeliveredRuns(List<ProducerRun> runs);
-
-  /** Returns the highest delivered number of the producer {@code name}, or null while not ready. */
-  @Nullable Long findLastSequence(ProducerId name);
+  /** Returns whether a copy of each message of {@code run} is delivered here. */
+  boolean hasDeliveredRun(ProducerRun run);
 
   /** Opens a reader of all delivered messages and, if {@code withViews}, of view changes. */
   Subscription openSubscription(Subscription.Start start, boolean withViews);

@@ -11,8 +11,8 @@ import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.delivery.DeliveryState;
-import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.delivery.GrantPolicy;
+import io.meridel.core.delivery.NamedMessageEnd;
 import io.meridel.core.delivery.SiteBarrierResponder;
 import io.meridel.core.delivery.SiteBarriers;
 import io.meridel.core.group.Groups;
@@ -117,7 +117,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final ClientSessions sessions;
   public final RetentionAssembly retention;
   public final DeclaredLosses losses = new DeclaredLosses();
-  public final GapPredecessors gaps;
+  public final NamedMessageEnd namedMessageEnd;
   public final GapStarts gapStarts = new GapStarts();
   public final SiteBarriers siteBarriers;
   public final SiteBarrierResponder siteBarrierResponder;
@@ -144,10 +144,8 @@ public final class NodeAssembly implements ReplicatedState {
     DeliveryRule deliveryRule =
         new DeliveryRule(context, streams, links, view, budget, losses, siteBarriers);
 
-    gaps = new GapPredecessors(context, streams, this::publishControl);
     deliverer =
-        new Deliverer(
-            context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy, gaps);
+        new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
@@ -182,7 +180,6 @@ public final class NodeAssembly implements ReplicatedState {
             roster,
             links,
             streams,
-            view,
             budget,
             journal,
             readiness,
@@ -191,17 +188,7 @@ public final class NodeAssembly implements ReplicatedState {
                 context.getLog(), streams, deliverer, replicator::isOffered));
     sequencer =
         new Sequencer(
-            context,
-            roster,
-            links,
-            streams,
-            view,
-            budget,
-            custody,
-            replicator,
-            encoder,
-            admission,
-            gaps);
+            context, roster, links, streams, view, budget, custody, replicator, encoder, admission);
 
     router = new MessageRouter(context, links, control::findNextLeader, this::onRoutedMessage);
     queries =
@@ -227,7 +214,8 @@ public final class NodeAssembly implements ReplicatedState {
             control.exchange::isReachable,
             control.reports::getIntervalMicros);
     publishing =
-        new Publishing(context, links, streams, journal, view, admission, sequencer, queryRounds);
+        new Publishing(context, links, streams, journal, admission, sequencer, queryRounds);
+    namedMessageEnd = new NamedMessageEnd(context, roster, streams, queryRounds);
     BarrierWiring component = new BarrierWiring(links, readiness, control.exchange);
     barrier = new ComponentBarrier(context, streams, deliverer, component, queryRounds);
     siteBarrierResponder =
@@ -317,7 +305,7 @@ public final class NodeAssembly implements ReplicatedState {
     controlRecords.addAll(groups.listMemberships());
     controlRecords.addAll(sessions.listRecords());
     controlRecords.addAll(losses.listRecords());
-    controlRecords.addAll(gaps.listRecords());
+
     controlRecords.addAll(gapStarts.listRecords());
     controlRecords.addAll(siteBarriers.listRecords());
     controlRecords.addAll(administration.listRecords());
@@ -325,7 +313,7 @@ public final class NodeAssembly implements ReplicatedState {
     localEvents.addAll(administration.listLocalEvents());
     localEvents.addAll(retainedBatches.listLocalEvents());
     localEvents.addAll(initialCatchUp.listLocalEvents());
-    localEvents.addAll(publishing.getCommonPast().listLocalEvents());
+
     return new NodeSnapshot(
         readiness.isEstablished(),
         journal.getHead(),
@@ -358,7 +346,7 @@ public final class NodeAssembly implements ReplicatedState {
     groups.apply(record);
     sessions.apply(record);
     losses.apply(record);
-    gaps.apply(record);
+
     gapStarts.apply(record);
     siteBarriers.apply(record);
     administration.apply(record);

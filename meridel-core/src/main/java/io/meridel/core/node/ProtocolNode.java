@@ -40,7 +40,6 @@ import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
 import io.meridel.wire.peer.StatusReport;
 import io.meridel.wire.peer.SubscriptionFrame;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -108,7 +107,7 @@ public final class ProtocolNode implements Node {
     parts.sessions.runCycle();
     parts.publishing.runCycle();
     parts.sequencer.runCycle();
-    parts.retained.runCycle(parts.publishing.getCommonPast().getFrontier());
+    parts.retained.runCycle(parts.namedMessageEnd.isReached());
     parts.readiness.setRestoringRetained(parts.retained.isRestoring());
     parts.retention.runCycle();
     context.getLog().commit();
@@ -137,7 +136,10 @@ public final class ProtocolNode implements Node {
         parts.syncQueue.getSyncDelay(), parts.counts.getDeliveredCount());
     parts.replicator.tick(parts.view.getDigest() == parts.roster.getDigest());
     parts.sequencer.tick();
-    parts.publishing.tick(getRetained().getLatestState().getByteCount() > 0);
+    parts.publishing.tick();
+    if (parts.readiness.isReady()) {
+      parts.namedMessageEnd.tick();
+    }
     parts.groups.tick(parts.publishing);
     parts.queries.tick();
     parts.queryRounds.tick();
@@ -279,17 +281,15 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public Frontier captureFrontier(Collection<Long> subjectHashes) {
-    return parts.publishing.captureFrontier(subjectHashes);
+  public Frontier captureFrontier() {
+    return parts.publishing.captureFrontier();
   }
 
   @Override
   public void captureFrontierAfter(
-      PreviousServers previousServers,
-      Collection<Long> subjectHashes,
-      Runnable onWaiting,
-      Consumer<@Nullable Frontier> callback) {
-    parts.publishing.captureFrontierAfter(previousServers, subjectHashes, onWaiting, callback);
+      PreviousServers previousServers, Runnable onWaiting, Consumer<@Nullable Frontier> callback) {
+
+    parts.publishing.captureFrontierAfter(previousServers, onWaiting, callback);
   }
 
   @Override
@@ -308,20 +308,13 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
-  public @Nullable Frontier findCurrentFrontier(Collection<Long> subjectHashes) {
-    return parts.readiness.isReady() && parts.publishing.hasRestoredSubjects()
-        ? captureFrontier(subjectHashes)
-        : null;
+  public @Nullable Frontier findCurrentFrontier() {
+    return parts.readiness.isReady() ? captureFrontier() : null;
   }
 
   @Override
-  public boolean hasDeliveredRuns(List<ProducerRun> runs) {
-    return parts.publishing.hasDeliveredRuns(runs);
-  }
-
-  @Override
-  public @Nullable Long findLastSequence(ProducerId name) {
-    return parts.readiness.isReady() ? parts.publishing.getLastSequence(name) : null;
+  public boolean hasDeliveredRun(ProducerRun run) {
+    return parts.context.getLog().getProducerMark(run.producer()) >= run.getLastSequence();
   }
 
   @Override
@@ -392,7 +385,7 @@ public final class ProtocolNode implements Node {
   @Override
   public @Nullable CausalOrder compareTokens(Frontier first, Frontier second) {
     // An adoption delivers a stream before the archived streams that it implies.
-    return parts.retention.adoption.isPending() ? null : parts.gaps.compare(first, second);
+    return parts.retention.adoption.isPending() ? null : parts.streams.compare(first, second);
   }
 
   @Override

@@ -69,7 +69,6 @@ public final class Recovery implements Log.Replay {
     parts.administration.restore(snapshot.administration());
     snapshot.localEvents().forEach(parts.administration::replay);
     snapshot.localEvents().forEach(parts.retainedBatches::applyEvent);
-    snapshot.localEvents().forEach(parts.publishing.getCommonPast()::replay);
   }
 
   @Override
@@ -165,7 +164,7 @@ public final class Recovery implements Log.Replay {
           parts.administration.replay(event);
       case JournalRecord.RetainedSaved _, JournalRecord.RetainedUnsaved _ ->
           parts.retainedBatches.applyEvent(event);
-      case JournalRecord.CommonPastAdvanced _ -> parts.publishing.getCommonPast().replay(event);
+      case JournalRecord.CommonPastAdvanced _ -> {}
       case JournalRecord.Flushed _,
           JournalRecord.Abandoned _,
           JournalRecord.RolledBack _,

@@ -111,6 +111,16 @@ public final class QueryRounds {
       return queries.isDeliveredOrBlocked(stored);
     }
 
+    /**
+     * Joins all answers, with the batches of {@link #includeStored}. Returns null unless each
+     * server of the roster has answered.
+     */
+    public @Nullable Frontier findRosterFrontier() {
+      return answeredServers.containsAll(links.getRoster().getMembers())
+          ? answersBySite.values().stream().map(Round::joinAnswers).reduce(stored, Frontier::join)
+          : null;
+    }
+
     /** Returns whether {@code server} has answered for all that it has ever delivered. */
     public boolean hasWholeAnswer(long server) {
       return answeredServers.contains(server) && !partialServers.contains(server);

@@ -71,12 +71,11 @@ record BatchApplier(
         });
   }
 
-  void expireTombstones(Frontier expired, ReplacementRule rule, Runnable callback) {
-    CausalPast past = computePast(expired);
+  void removeTombstones(ReplacementRule rule, Runnable callback) {
     log.getRetainedFiles()
         .submitTask(
             () -> {
-              rule.expireTombstones(past);
+              rule.removeTombstones();
               return true;
             },
             _ -> callback.run());

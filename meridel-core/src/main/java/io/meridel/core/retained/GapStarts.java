@@ -12,8 +12,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The delivered side streams that start after a gap in their producer's numbers. A past that
- * contains such a stream implies that producer's earlier messages, although no frontier names them.
+ * The delivered side streams of releases up to 0.3.0 that start after a gap in their producer's
+ * numbers. A past that contains such a stream implies that producer's earlier messages, although no
+ * frontier names them.
  */
 public final class GapStarts {
   /** The streams that were delivered when it was taken. It is immutable. */

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * After a gap in its numbers, a named producer's message replaces its earlier values by number. So
- * does a held message that follows it. A second message under such a number can be delivered later,
- * so a tombstone replaces that too.
+ * The rule for the named messages that earlier releases have stored. After a gap in its numbers,
+ * one replaces its earlier values by number. So does a held message that follows it. A second
+ * message under such a number can be delivered later, so a tombstone replaces that too.
  *
  * <p>Tombstones are messages of the state, under a key that sorts before every valid subject.
  */
@@ -68,7 +68,7 @@ final class GapTombstones {
     return result;
   }
 
-  /** No tombstone replaces a copy that follows it, so each can expire. */
+  /** No tombstone replaces a copy that follows it. */
   static boolean isReplaced(
       List<RetainedMessage> tombstones, RetainedMessage copy, CausalPast batchPast) {
     return tombstones.stream()
@@ -76,22 +76,16 @@ final class GapTombstones {
             tombstone -> isEarlierNumber(copy, tombstone) && !batchPast.containsAnyCopy(tombstone));
   }
 
-  /** Returns the changes that remove the tombstones in {@code expired}. */
-  static Map<String, List<RetainedMessage>> collectExpiries(
-      RetainedState state, CausalPast expired) {
+  /** Returns the changes that remove all tombstones. */
+  static Map<String, List<RetainedMessage>> collectRemovals(RetainedState state) {
     Map<String, List<RetainedMessage>> changes = new HashMap<>();
     for (Iterator<List<RetainedMessage>> subjects = state.iterateFrom(KEY_PREFIX);
         subjects.hasNext(); ) {
-      List<RetainedMessage> tombstones = subjects.next();
-      String key = tombstones.getFirst().subject();
+      String key = subjects.next().getFirst().subject();
       if (!isKey(key)) {
         break;
       }
-      List<RetainedMessage> kept =
-          tombstones.stream().filter(tombstone -> !expired.containsAnyCopy(tombstone)).toList();
-      if (kept.size() < tombstones.size()) {
-        changes.put(key, kept);
-      }
+      changes.put(key, List.of());
     }
     return changes;
   }

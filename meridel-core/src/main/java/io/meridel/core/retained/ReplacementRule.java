@@ -66,8 +66,8 @@ final class ReplacementRule {
     commitChanges();
   }
 
-  void expireTombstones(CausalPast expired) {
-    changes.putAll(GapTombstones.collectExpiries(state, expired));
+  void removeTombstones() {
+    changes.putAll(GapTombstones.collectRemovals(state));
     commitChanges();
   }
 
@@ -173,7 +173,7 @@ final class ReplacementRule {
    */
   private static long findGapStart(
       MessageId value, MessageId successor, Input input, RetainedBlocks.Run context) {
-    // Only 0.3.0 and later set the flag, so older batches keep their effect.
+    // Only release 0.3.0 has set the flag.
     return input.batch().header().sideStream()
             && context.isGapless()
             && !isSameProducer(value, successor)

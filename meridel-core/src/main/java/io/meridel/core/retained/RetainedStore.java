@@ -57,7 +57,7 @@ public final class RetainedStore implements RetainedSource {
   /** The messages that the base has by a copy that is a duplicate here. */
   private Map<ProducerId, Long> baseMarks = Map.of();
 
-  private Frontier expiredPast = Frontier.EMPTY;
+  private boolean tombstonesRemoved;
   private Set<String> changedSubjects = new HashSet<>();
   private volatile boolean hasBase;
   private boolean baseSaved = true;
@@ -184,8 +184,8 @@ public final class RetainedStore implements RetainedSource {
     }
   }
 
-  /** Every message that this server has not delivered follows {@code commonPast}. */
-  public void runCycle(Frontier commonPast) {
+  /** {@code namedMessagesEnded} is whether no named message remains to be delivered. */
+  public void runCycle(boolean namedMessagesEnded) {
     server.tick();
     if (!applying && !isAdopting.getAsBoolean()) {
       updateBase();
@@ -193,7 +193,9 @@ public final class RetainedStore implements RetainedSource {
         requestSaveIfDue();
         serveRequests();
         applyNextDeliveries();
-        expireTombstones(commonPast);
+        if (namedMessagesEnded) {
+          removeTombstones();
+        }
       }
     }
     files.runCycle();
@@ -282,7 +284,7 @@ public final class RetainedStore implements RetainedSource {
       }
     }
     state = base.state();
-    expiredPast = Frontier.EMPTY;
+    tombstonesRemoved = false;
     baseMarks = marks;
     acceptState();
     return true;
@@ -343,19 +345,15 @@ public final class RetainedStore implements RetainedSource {
         });
   }
 
-  private void expireTombstones(Frontier commonPast) {
-    if (applying
-        || !batches.unapplied.isEmpty()
-        || commonPast.equals(expiredPast)
-        || !streams.covers(StreamState::getDelivered, commonPast)) {
+  private void removeTombstones() {
+    if (tombstonesRemoved || applying || !batches.unapplied.isEmpty()) {
       return;
     }
-    expiredPast = commonPast;
+    tombstonesRemoved = true;
     if (GapTombstones.hasTombstones(state)) {
       applying = true;
       ReplacementRule rule = new ReplacementRule(state, changedSubjects);
-      applier.expireTombstones(
-          commonPast,
+      applier.removeTombstones(
           rule,
           () -> {
             applying = false;

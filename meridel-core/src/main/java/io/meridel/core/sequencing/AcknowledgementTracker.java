@@ -92,7 +92,7 @@ final class AcknowledgementTracker {
     }
     List<Callback> callbacks =
         submissions.stream()
-            .map(submission -> new Callback(submission.countMessages(), submission.onStored()))
+            .map(submission -> new Callback(submission.run().count(), submission.onStored()))
             .toList();
     batches.add(
         new SealedBatch(header, header.computeLastSequence(), length, context.getNow(), callbacks));

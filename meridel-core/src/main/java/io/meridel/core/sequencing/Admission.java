@@ -12,9 +12,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
-import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +25,12 @@ public final class Admission {
   private final Links links;
   private final StreamTable streams;
   private final Journal journal;
-  private final CurrentView view;
+
   private final Budget budget;
   private final Readiness readiness;
   private final DeclaredLosses losses;
   private final PredecessorAvailability availability;
-  private final HeldNames heldNames;
+
   private boolean draining;
 
   /**
@@ -48,7 +46,6 @@ public final class Admission {
       Roster roster,
       Links links,
       StreamTable streams,
-      CurrentView view,
       Budget budget,
       Journal journal,
       Readiness readiness,
@@ -60,11 +57,10 @@ public final class Admission {
     this.roster = roster;
     this.links = links;
     this.streams = streams;
-    this.view = view;
+
     this.budget = budget;
     this.journal = journal;
     this.readiness = readiness;
-    this.heldNames = new HeldNames(context.getLog(), streams);
   }
 
   /** Returns why a send is refused now, or null. */
@@ -151,27 +147,10 @@ public final class Admission {
   /** Returns whether the message before {@code run} in its producer's order is delivered here. */
   boolean hasPredecessor(ProducerRun run) {
     return run.firstSequence() == 1
-        || context.getLog().getProducerMark(run.producer().getNumberingKey())
-            >= run.firstSequence() - 1;
-  }
-
-  /**
-   * Returns whether all servers are in the view and no held message may be of {@code producer}, so
-   * that none of its earlier messages is still to come.
-   */
-  public boolean hasWholeHistory(ProducerId producer) {
-    return view.getDigest() == roster.getDigest() && !heldNames.mayContain(producer);
-  }
-
-  HeldNames getHeldNames() {
-    return heldNames;
+        || context.getLog().getProducerMark(run.producer()) >= run.firstSequence() - 1;
   }
 
   /** Returns whether the journal records before {@code index} are durable. */
-  boolean implies(Frontier closed, Frontier other) {
-    return other.isEmpty() || streams.implies(closed, other);
-  }
-
   boolean isJournalDurable(long index) {
     return journal.getDurableEnd() >= index;
   }
@@ -200,6 +179,10 @@ public final class Admission {
       dependencies = delivered.join(acknowledged);
     }
     return dependencies;
+  }
+
+  boolean hasDelivered(Frontier token) {
+    return streams.covers(StreamState::getDeliveryAppended, token);
   }
 
   boolean hasDelivered(long stream, long sequence) {

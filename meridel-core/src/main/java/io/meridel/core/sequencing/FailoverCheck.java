@@ -4,7 +4,6 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +30,7 @@ final class FailoverCheck {
     this.onWaiting = onWaiting;
     this.onEnd = onEnd;
     this.notifiedAtMicros = context.getNow();
-    this.siteCheck =
-        publishing
-            .getSiteChecks()
-            .startCheck(
-                new TreeSet<>(publishing.getPreviousSites().selectForServers(previousServers)),
-                previousServers.ids(),
-                previousServers.lastFrontier(),
-                this::advance);
+    this.siteCheck = publishing.startSiteCheck(previousServers, this::advance);
   }
 
   /** {@code onEnd} gets the token of any site barrier, or null if this server refuses sends. */
@@ -55,7 +47,7 @@ final class FailoverCheck {
           new FailoverCheck(
               context,
               publishing,
-              publishing.getPreviousSites().omitDrainedServers(previousServers),
+              publishing.omitDrainedServers(previousServers),
               onWaiting,
               onEnd);
     }

@@ -236,12 +236,11 @@ final class FirstCopySearch {
     void addRequest(Request request) {
       request.scan = this;
       pending.add(request);
-      for (ProducerRun run : request.stored.runs()) {
-        maxRunCount = Math.max(maxRunCount, run.count());
-        runs.computeIfAbsent(run.producer(), _ -> new TreeMap<>())
-            .computeIfAbsent(run.getLastSequence(), _ -> new ArrayList<>(1))
-            .add(new RequestedRun(request, run));
-      }
+      ProducerRun run = request.stored.run();
+      maxRunCount = Math.max(maxRunCount, run.count());
+      runs.computeIfAbsent(run.producer(), _ -> new TreeMap<>())
+          .computeIfAbsent(run.getLastSequence(), _ -> new ArrayList<>(1))
+          .add(new RequestedRun(request, run));
     }
 
     /** Returns whether the previous record is being loaded from disk. */

@@ -83,7 +83,7 @@ final class HeldProducers {
     if (entries.size() > MAX_ENTRIES) {
       entries.pollFirstEntry();
     }
-    int lastCount = runs.submissions().getLast().countMessages();
+    int lastCount = runs.submissions().getLast().run().count();
     return receipt -> entry.token = receipt.computeToken(lastCount);
   }
 

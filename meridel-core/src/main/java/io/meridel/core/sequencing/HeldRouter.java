@@ -92,7 +92,7 @@ final class HeldRouter {
               last ? runs.dependencies() : Frontier.EMPTY,
               last ? runs.missing() : Frontier.EMPTY,
               runs.producerGap(),
-              submission.runs(),
+              submission.run(),
               submission.block());
       if (remote != null) {
         remote.send(Lane.LIVE, forward);

@@ -15,11 +15,11 @@ import java.util.List;
 record HeldRuns(
     List<Submission> submissions, Frontier dependencies, Frontier missing, boolean producerGap) {
   ProducerRun getFirstRun() {
-    return submissions.getFirst().runs().getFirst();
+    return submissions.getFirst().run();
   }
 
   ProducerId getProducer() {
-    return getFirstRun().producer().getNumberingKey();
+    return getFirstRun().producer();
   }
 
   long getFirstSequence() {
@@ -27,6 +27,6 @@ record HeldRuns(
   }
 
   long getLastSequence() {
-    return submissions.getLast().runs().getLast().getLastSequence();
+    return submissions.getLast().run().getLastSequence();
   }
 }

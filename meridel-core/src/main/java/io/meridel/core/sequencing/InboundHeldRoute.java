@@ -43,7 +43,7 @@ final class InboundHeldRoute {
     forward.block().retain();
     incomplete.add(
         new Submission(
-            forward.runs(), List.of(), forward.block(), receipt -> sendReceipt(index, receipt)));
+            forward.run(), List.of(), forward.block(), receipt -> sendReceipt(index, receipt)));
     if (!forward.endsGroup()) {
       return null;
     }

@@ -55,7 +55,7 @@ final class InboundRoute {
       }
       writer.append(
           new Submission(
-              forward.runs(), forward.controlRecords(), forward.block(), this::addReceipt),
+              forward.run(), forward.controlRecords(), forward.block(), this::addReceipt),
           dependencies,
           epoch);
       forward.block().release();

@@ -33,7 +33,7 @@ final class LocalControlWriter {
     resubmitIfClosed();
     unacknowledged.add(
         new Submission(
-            List.of(new ProducerRun(ProducerId.generateControl(random), 1, 1)),
+            new ProducerRun(ProducerId.generateControl(random), 1, 1),
             List.of(record),
             Publishing.NO_BLOCK,
             receipt -> {

@@ -7,7 +7,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Says which messages this server has delivered, or will deliver with no further heal. */
 public final class PredecessorAvailability {
@@ -35,15 +34,6 @@ public final class PredecessorAvailability {
     return deliverer.findRootBlockReason(stream) instanceof DeliveryRule.MissingDependency missing
         ? Frontier.of(missing.stream(), missing.sequence())
         : Frontier.EMPTY;
-  }
-
-  /** Returns the gap that {@code stream} waits for, or a message that is not arriving, or null. */
-  DeliveryRule.@Nullable BlockReason findMissingMessage(long stream) {
-    DeliveryRule.BlockReason root = deliverer.findRootBlockReason(stream);
-    return root instanceof DeliveryRule.ProducerGap
-            || (root instanceof DeliveryRule.MissingDependency missing && !isArriving(missing))
-        ? root
-        : null;
   }
 
   private long findAvailablePrefix(long id, long nextSequence) {

@@ -175,7 +175,7 @@ public final class PredecessorProbe {
       queried.put(wait, required);
       required.forEach((id, _) -> nextSequences.put(id, streams.get(id).getReceived() + 1));
       if (required.isEmpty()) {
-        producers.add(wait.run.producer().getNumberingKey());
+        producers.add(wait.run.producer());
       }
     }
     query =
@@ -223,8 +223,7 @@ public final class PredecessorProbe {
   private void decideWait(Wait wait, Frontier required) {
     wait.unreachable =
         required.isEmpty()
-            ? marks.getOrDefault(wait.run.producer().getNumberingKey(), 0L)
-                < wait.run.firstSequence() - 1
+            ? marks.getOrDefault(wait.run.producer(), 0L) < wait.run.firstSequence() - 1
             : !available.covers(required);
     if (wait.unreachable) {
       wait.wake.run();

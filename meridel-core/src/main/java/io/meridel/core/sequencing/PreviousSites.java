@@ -1,20 +1,15 @@
 package io.meridel.core.sequencing;
 
-import io.meridel.core.delivery.ProducerSites;
 import io.meridel.core.roster.Roster;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.PreviousServers;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.ServerInfo;
-import io.meridel.wire.UnknownPast;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Selects the sites that may have delivered the causes of an {@link UnknownPast}. */
-record PreviousSites(Context context, Roster roster, StreamTable streams, NamedProducers names) {
+/** Selects the sites that may have delivered the causes of a client's messages. */
+record PreviousSites(Roster roster) {
   /** Omits the servers that had stopped serving, and were retired with their custody replaced. */
   PreviousServers omitDrainedServers(PreviousServers servers) {
     List<Long> drained =
@@ -48,27 +43,5 @@ record PreviousSites(Context context, Roster roster, StreamTable streams, NamedP
       }
     }
     return sitesByServer.values();
-  }
-
-  /**
-   * Returns where an earlier process of {@code name} may have stored the undelivered numbers up to
-   * {@code lastResendSequence}: at the site of its last held or delivered message. A name without
-   * one can come from any site if its app has declared resends, and otherwise counts as new in this
-   * site.
-   */
-  Collection<String> selectForResends(
-      ProducerId name, long lastResendSequence, List<HeldNames.Span> heldSpans) {
-    long deliveredSequence = names.getLastSequence(name);
-    if (deliveredSequence >= lastResendSequence) {
-      return List.of();
-    }
-    if (!heldSpans.isEmpty() && heldSpans.getLast().lastNumber() >= deliveredSequence) {
-      return List.of(streams.get(heldSpans.getLast().stream()).getSite());
-    }
-    if (deliveredSequence == 0 && lastResendSequence < UnknownPast.UNDECLARED_SEQUENCE) {
-      return roster.getSites();
-    }
-    List<String> sites = ProducerSites.selectLastSites(context.getLog(), name, roster.getSites());
-    return sites.isEmpty() ? List.of(context.getSelf().site()) : sites;
   }
 }

@@ -5,13 +5,10 @@ import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,10 +29,9 @@ import org.jspecify.annotations.Nullable;
  * later message here then follows it, also after a restart, and is not held for it in a split.
  */
 final class PublishSession implements Publisher {
-  /** {@code run} has the id of its first message, and {@code runs} those of all. */
+
   private record Entry(
       ProducerRun run,
-      List<ProducerRun> runs,
       Frontier token,
       List<ControlRecord> controlRecords,
       SharedBuffer block,
@@ -56,7 +52,7 @@ final class PublishSession implements Publisher {
   private final ArrayDeque<StoredRun> unreported = new ArrayDeque<>();
   private final OutcomeQueue outcomes;
   private PredecessorProbe.@Nullable Wait predecessorWait;
-  private HistoryChecks.@Nullable Check gapCheck;
+
   private @Nullable ProducerRun firstRun;
   private @Nullable Fence fence;
   private long confirmedEpoch;
@@ -70,9 +66,7 @@ final class PublishSession implements Publisher {
   private long highestSubmittedSequence;
   private long predecessorJournalEnd = -1;
   private long generation;
-  private boolean hasDigests;
-  private boolean nameRequested;
-  private boolean nameStored;
+
   private boolean holding;
   private boolean submittedAsHeld;
   private boolean refusing;
@@ -98,97 +92,23 @@ final class PublishSession implements Publisher {
 
   @Override
   public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
-    if (nextSequence == 0) {
-      // An older client can draw an unnamed id with the tag, whose marks look like digests.
-      hasDigests =
-          !NamedIds.isNamed(producer) && publishing.getNamedProducers().hasDigests(producer);
-    }
-    if (hasDigests) {
-      // Protocol version 1 tells neither that a producer is named nor what it has sent before.
-      publishNamed(
-          MessageDigests.computeRuns(producer, firstSequence, block),
-          SendHistory.SENT,
-          token,
-          block);
-    } else if (!refusing && !closed) {
-      accept(List.of(new ProducerRun(producer, firstSequence, count)), token, block);
-    }
-  }
-
-  @Override
-  public void publishNamed(
-      List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
     if (refusing || closed) {
       return;
     }
-    NamedProducers names = publishing.getNamedProducers();
-    if (nextSequence == 0) {
-      names.announceUndigestedPrefix(producer);
-    }
-    RefusalReason refusal = names.findRefusal(producer, messages, history);
-    if (refusal != null) {
-      refuse(messages.getFirst().firstSequence(), refusal);
-    } else {
-      accept(names.selectIds(producer, messages), token, markPossibleResend(block, history));
-    }
-  }
-
-  /**
-   * Unless a named run is new or has its first token, it replaces only its producer's values. Both
-   * its token and this server's frontier can cover successors of an earlier process's copy.
-   */
-  private static SharedBuffer markPossibleResend(SharedBuffer block, SendHistory history) {
-    return history == SendHistory.NEVER_SENT
-            || !RetainedBlocks.isEnvelope(block)
-            || RetainedBlocks.decodeContext(block).resent()
-        ? block
-        : RetainedBlocks.createEnvelope(
-            block, RetainedBlocks.Context.createForResend(Frontier.EMPTY));
-  }
-
-  private void accept(List<ProducerRun> runs, Frontier token, SharedBuffer block) {
-    ProducerRun run = joinRuns(runs);
+    ProducerRun run = new ProducerRun(producer, firstSequence, count);
     RefusalReason refusal =
         (nextSequence != 0 && run.firstSequence() != nextSequence) || admission.isDeclaredLost(run)
             ? RefusalReason.SEQUENCE_GAP
             : admission.findRefusal(listener.isExemptFromDrain());
-    if (refusal == null && RetainedBlocks.isEnvelope(block) && !publishing.hasRestoredSubjects()) {
-      refusal = RefusalReason.CATCHING_UP;
-    }
+
     if (refusal != null) {
       refuse(run.firstSequence(), refusal);
     } else {
       enqueue(
-          runs,
-          (context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY)
-              .join(findReplacedTokens(block)),
+          run,
+          context.isEnabled(Rule.DEPEND_ON_CLIENT_TOKEN) ? token : Frontier.EMPTY,
           List.of(),
           block);
-    }
-  }
-
-  /**
-   * Returns the undelivered messages that {@code block} replaces, unless its client has fixed it.
-   */
-  private Frontier findReplacedTokens(SharedBuffer block) {
-    return RetainedBlocks.isEnvelope(block) && !RetainedBlocks.decodeContext(block).resent()
-        ? publishing
-            .getUndeliveredSubjects()
-            .findTokens(RetainedBlocks.hashRetainedSubjects(block), admission.getDependencies())
-        : Frontier.EMPTY;
-  }
-
-  private static ProducerRun joinRuns(List<ProducerRun> runs) {
-    ProducerRun first = runs.getFirst();
-    return runs.size() == 1
-        ? first
-        : new ProducerRun(first.producer(), first.firstSequence(), runs.size());
-  }
-
-  /** Refuses the next run, unless the session ignores further runs. */
-  void refuseUnlessEnded(long firstSequence, RefusalReason reason) {
-    if (!refusing && !closed) {
-      refuse(firstSequence, reason);
     }
   }
 
@@ -199,18 +119,14 @@ final class PublishSession implements Publisher {
 
   /** Queues a run that is never refused. */
   void enqueue(
-      List<ProducerRun> runs,
-      Frontier token,
-      List<ControlRecord> controlRecords,
-      SharedBuffer block) {
-    ProducerRun run = joinRuns(runs);
+      ProducerRun run, Frontier token, List<ControlRecord> controlRecords, SharedBuffer block) {
+
     block.retain();
     firstRun = Objects.requireNonNullElse(firstRun, run);
     nextSequence = run.getLastSequence() + 1;
     queued.add(
         new Entry(
             run,
-            runs,
             token,
             controlRecords,
             block,
@@ -348,18 +264,10 @@ final class PublishSession implements Publisher {
     if (!submitted.isEmpty()) {
       return true;
     }
-    boolean skipsNumbers =
-        admission.isShareable(entry.token())
-            && hasProducerGap()
-            && admission.hasWholeHistory(producer);
-    if (skipsNumbers) {
-      if (gapCheck == null) {
-        gapCheck = publishing.getHistoryChecks().startCheck(0, this::wake);
-      }
-      if (!gapCheck.isDone()) {
-        return false;
-      }
-      skipsNumbers = gapCheck.hasPassed(0);
+    // A token that lacks nothing cannot cover the missing number, which may not exist at all.
+    boolean skipsNumbers = admission.isShareable(entry.token()) && hasProducerGap();
+    if (skipsNumbers && !admission.hasDelivered(entry.token())) {
+      return true;
     }
     if (!skipsNumbers && !publishing.getHeldRouter().isAtLimit()) {
       return submitHeld(entry);
@@ -377,7 +285,7 @@ final class PublishSession implements Publisher {
   private boolean submitHeld(Entry first) {
     boolean producerGap = hasProducerGap();
     if (!publishing.getHeldRouter().isOpen(!holding)
-        || !(producerGap ? isNameStored(first) : isImplicitPastDurable(first))) {
+        || !(producerGap || isImplicitPastDurable(first))) {
       return true;
     }
     Frontier token = first.token().join(lastStoredToken);
@@ -402,21 +310,6 @@ final class PublishSession implements Publisher {
     submittedAsHeld = true;
     publishing.getHeldRouter().submit(runs, startsHolding);
     return false;
-  }
-
-  /**
-   * A digest id has only half of its name, and the missing predecessor may be stored under the
-   * whole one. So all servers learn the name before such a run is held.
-   */
-  private boolean isNameStored(Entry entry) {
-    if (!NamedIds.isNamed(entry.run().producer())) {
-      return true;
-    }
-    if (!nameRequested) {
-      nameRequested = true;
-      publishing.announceName(producer, () -> nameStored = true);
-    }
-    return nameStored;
   }
 
   private void wake() {
@@ -452,7 +345,7 @@ final class PublishSession implements Publisher {
     highestSubmittedSequence = Math.max(highestSubmittedSequence, entry.run().getLastSequence());
     long submittedGeneration = generation;
     return new Submission(
-        entry.runs(),
+        entry.run(),
         entry.controlRecords(),
         entry.block(),
         receipt -> {
@@ -474,33 +367,21 @@ final class PublishSession implements Publisher {
     Frontier token = admission.getDependencies().join(entry.token());
     RetainedBlocks.Context received = RetainedBlocks.decodeContext(entry.block());
     Frontier predecessors = received.resent() ? received.predecessors() : token;
-    long mark = publishing.getNamedProducers().findLastDelivered(entry.runs());
+    long mark = context.getLog().getProducerMark(producer);
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
             entry.block(),
             new RetainedBlocks.Context(
-                predecessors,
-                received.clientPredecessors(),
-                mark,
-                received.resent(),
-                !hasProducerGap()));
+                predecessors, received.clientPredecessors(), mark, received.resent()));
     entry.block().release();
-    return new Entry(
-        entry.run(), entry.runs(), token, List.of(), envelope, entry.acceptedJournalIndex(), 0);
+    return new Entry(entry.run(), token, List.of(), envelope, entry.acceptedJournalIndex(), 0);
   }
 
   private void complete(Submission.Receipt receipt) {
     Entry entry = submitted.remove();
     admission.getBudget().addSubmittedBytes(-entry.block().size());
     lastStoredToken = receipt.computeToken(entry.run().count());
-    if (submittedAsHeld && RetainedBlocks.isEnvelope(entry.block())) {
-      publishing
-          .getUndeliveredSubjects()
-          .addRun(
-              receipt.stream(),
-              lastStoredToken.get(receipt.stream()),
-              RetainedBlocks.hashRetainedSubjects(entry.block()));
-    }
+
     entry.block().release();
     // The receipt cannot decide this: a later batch omits what the stream's first one waits for.
     boolean held = submittedAsHeld && isHolding();
@@ -512,7 +393,7 @@ final class PublishSession implements Publisher {
     }
     Stored stored =
         new Stored(
-            entry.runs(),
+            entry.run(),
             receipt.stream(),
             receipt.streamSequence(),
             receipt.dependencies(),
@@ -541,7 +422,7 @@ final class PublishSession implements Publisher {
       return 0;
     }
     if (stored.held()) {
-      long lastDelivered = publishing.getNamedProducers().findLastDelivered(stored.runs());
+      long lastDelivered = context.getLog().getProducerMark(producer);
       return Math.clamp(lastDelivered - stored.firstSequence() + 1, 0, stored.count());
     }
     return publishing.getFirstCopySearch().hasDuplicatesFrom(run.acceptedJournalIndex())

@@ -13,7 +13,6 @@ import io.meridel.core.query.QueryRounds;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.stream.Stripes;
-import io.meridel.core.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
@@ -21,15 +20,14 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.UnknownPast;
 import io.meridel.wire.peer.SequencingFrame;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -60,16 +58,12 @@ public final class Publishing {
   private final Set<PublishSession> busySessions = new LinkedHashSet<>();
   private final LinkedHashSet<PublishSession> dueSessions = new LinkedHashSet<>();
   private final Set<PublishSession> sessionsAwaitingDelivery = new LinkedHashSet<>();
-  private final Set<ResendChecker> dueCheckers = new LinkedHashSet<>();
-  private final ArrayDeque<Runnable> dueAnnouncements = new ArrayDeque<>();
-  private final HistoryChecks historyChecks;
-  private final CommonPast commonPast;
+  private final Set<FailoverPublisher> dueFailovers = new LinkedHashSet<>();
+
   private final FirstCopySearch firstCopySearch;
   private final SiteChecks siteChecks;
   private final PreviousSites previousSites;
-  private final NamedProducers namedProducers;
-  private final UndeliveredSubjects undeliveredSubjects;
-  private final HeldSubjectScan heldSubjectScan;
+
   private final AdmissionControl admissionControl;
   private final ProducerId controlProducer;
   private final PublishSession controlSession;
@@ -86,20 +80,15 @@ public final class Publishing {
       Links links,
       StreamTable streams,
       Journal journal,
-      CurrentView view,
       Admission admission,
       Sequencer sequencer,
       QueryRounds rounds) {
-    this.historyChecks = new HistoryChecks(context, links.getRoster(), view, streams, rounds);
+
     this.context = context;
     this.admission = admission;
-    this.undeliveredSubjects =
-        new UndeliveredSubjects(
-            context.getLog(), streams, historyChecks, admission.getAvailability());
-    this.commonPast =
-        new CommonPast(context, links.getRoster(), streams, journal, admission, historyChecks);
+
     this.firstCopySearch = new FirstCopySearch(context, streams, journal);
-    this.heldSubjectScan = new HeldSubjectScan(context, streams, undeliveredSubjects);
+
     this.localControlWriter = new LocalControlWriter(context.getRandom(), admission, sequencer);
     this.probe = new PredecessorProbe(context, links, streams, admission.getAvailability());
     this.heldRouter =
@@ -127,13 +116,9 @@ public final class Publishing {
             links,
             this::getSequencingDelayMicros,
             () -> admission.findSendBlockReason() == null);
-    this.namedProducers =
-        new NamedProducers(
-            context.getLog(),
-            admission::hasWholeHistory,
-            record -> publishControl(record, _ -> {}));
+
     this.siteChecks = new SiteChecks(context, links, streams, rounds, sequencer.getSideStreams());
-    this.previousSites = new PreviousSites(context, links.getRoster(), streams, namedProducers);
+    this.previousSites = new PreviousSites(links.getRoster());
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
         new PublishSession(
@@ -151,16 +136,11 @@ public final class Publishing {
         listener, outcomes -> openSession(producer, listener, outcomes));
   }
 
-  /**
-   * Returns what a message that is published now must follow: this server's deliveries, and the
-   * acknowledged values that retained messages with {@code subjectHashes} replace.
-   */
-  public Frontier captureFrontier(Collection<Long> subjectHashes) {
-    if (!context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)) {
-      return Frontier.EMPTY;
-    }
-    Frontier dependencies = admission.getDependencies();
-    return dependencies.join(undeliveredSubjects.findTokens(subjectHashes, dependencies));
+  /** Returns what a message that is published now must follow. */
+  public Frontier captureFrontier() {
+    return context.isEnabled(Rule.FIX_PAST_BEFORE_FIRST_COPY)
+        ? admission.getDependencies()
+        : Frontier.EMPTY;
   }
 
   /**
@@ -168,12 +148,10 @@ public final class Publishing {
    * previousServers}, or null if this server refuses sends.
    */
   public void captureFrontierAfter(
-      PreviousServers previousServers,
-      Collection<Long> subjectHashes,
-      Runnable onWaiting,
-      Consumer<@Nullable Frontier> callback) {
+      PreviousServers previousServers, Runnable onWaiting, Consumer<@Nullable Frontier> callback) {
+
     if (!context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)) {
-      callback.accept(captureFrontier(subjectHashes));
+      callback.accept(captureFrontier());
       return;
     }
     FailoverCheck.start(
@@ -181,8 +159,7 @@ public final class Publishing {
         this,
         previousServers,
         onWaiting,
-        barrier ->
-            callback.accept(barrier == null ? null : barrier.join(captureFrontier(subjectHashes))));
+        barrier -> callback.accept(barrier == null ? null : barrier.join(captureFrontier())));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
@@ -208,16 +185,10 @@ public final class Publishing {
     if (fence != null) {
       session.setFence(fence);
     }
-    return new ResendChecker(
-        this,
-        admission,
-        context.getLog(),
-        producer,
-        context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)
-            ? client.getUnknownPast()
-            : new UnknownPast(PreviousServers.NONE, 0),
-        client::takeRequiredReplacement,
-        session);
+    PreviousServers previousServers = omitDrainedServers(client.getPreviousServers());
+    return previousServers.isEmpty() || !context.isEnabled(Rule.FOLLOW_PREVIOUS_SITE)
+        ? session
+        : new FailoverPublisher(this, previousServers, session);
   }
 
   /**
@@ -231,7 +202,7 @@ public final class Publishing {
     }
     controlCallbacks.add(onStored);
     controlSession.enqueue(
-        List.of(new ProducerRun(controlProducer, ++controlSequence, 1)),
+        new ProducerRun(controlProducer, ++controlSequence, 1),
         Frontier.EMPTY,
         List.of(record),
         NO_BLOCK);
@@ -240,16 +211,6 @@ public final class Publishing {
   /** Returns the kibibytes a second that this server's clients publish. */
   public int getPublishRate() {
     return publishRate;
-  }
-
-  /** Returns the highest number of the producer {@code name} that is delivered here, or 0. */
-  public long getLastSequence(ProducerId name) {
-    return namedProducers.getLastSequence(name);
-  }
-
-  public boolean hasDeliveredRuns(List<ProducerRun> runs) {
-    return runs.stream()
-        .allMatch(run -> namedProducers.findLastDelivered(List.of(run)) >= run.getLastSequence());
   }
 
   /** Returns the age of the oldest run that a shared stream has not acknowledged. */
@@ -282,15 +243,12 @@ public final class Publishing {
     if (firstCopySearch.runCycle()) {
       sessionsAwaitingDelivery.removeIf(PublishSession::reportDelivered);
     }
-    heldSubjectScan.runCycle();
+
     admissionControl.runCycle();
-    if (!dueCheckers.isEmpty()) {
-      List<ResendChecker> checkers = List.copyOf(dueCheckers);
-      dueCheckers.clear();
-      checkers.forEach(ResendChecker::submitChecked);
-    }
-    while (!dueAnnouncements.isEmpty()) {
-      dueAnnouncements.remove().run();
+    if (!dueFailovers.isEmpty()) {
+      List<FailoverPublisher> publishers = List.copyOf(dueFailovers);
+      dueFailovers.clear();
+      publishers.forEach(FailoverPublisher::advanceCheck);
     }
     probe.runCycle();
     if (!dueSessions.isEmpty()) {
@@ -303,7 +261,7 @@ public final class Publishing {
     }
   }
 
-  public void tick(boolean hasRetainedValues) {
+  public void tick() {
     admissionControl.tick();
     busySessions.removeIf(session -> !session.isBusy());
     selector.setArrivalsLate(routers.stream().anyMatch(Router::hasLateArrivals));
@@ -312,12 +270,9 @@ public final class Publishing {
     routers.forEach(router -> router.tick(router.adaptSelection(selected), stripeCount));
     heldRouter.tick(selected);
     probe.tick();
-    historyChecks.tick();
+
     siteChecks.tick(!heldRouter.isAtLimit());
-    if (hasRetainedValues) {
-      commonPast.tick();
-    }
-    undeliveredSubjects.tick();
+
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
       requestRoll();
@@ -340,20 +295,9 @@ public final class Publishing {
     sessionsAwaitingDelivery.add(session);
   }
 
-  void schedule(ResendChecker checker) {
-    dueCheckers.add(checker);
+  void schedule(FailoverPublisher publisher) {
+    dueFailovers.add(publisher);
     context.wakeAt(context.getNow());
-  }
-
-  /** Publishes {@code name} in the next cycle, since a session cannot schedule another one. */
-  void announceName(ProducerId name, Runnable onStored) {
-    dueAnnouncements.add(
-        () -> publishControl(new ControlRecord.UndigestedPrefix(name, 0), _ -> onStored.run()));
-    context.wakeAt(context.getNow());
-  }
-
-  public CommonPast getCommonPast() {
-    return commonPast;
   }
 
   /** Returns why this server cannot start a site check, or finish {@code check}. */
@@ -367,16 +311,17 @@ public final class Publishing {
     return firstCopySearch;
   }
 
-  SiteChecks getSiteChecks() {
-    return siteChecks;
+  PreviousServers omitDrainedServers(PreviousServers servers) {
+    return servers.isEmpty() ? servers : previousSites.omitDrainedServers(servers);
   }
 
-  PreviousSites getPreviousSites() {
-    return previousSites;
-  }
-
-  HistoryChecks getHistoryChecks() {
-    return historyChecks;
+  /** Runs {@code wake} at each tick, up to the one at which the check has its token. */
+  SiteChecks.Check startSiteCheck(PreviousServers servers, Runnable wake) {
+    return siteChecks.startCheck(
+        new TreeSet<>(previousSites.selectForServers(servers)),
+        servers.ids(),
+        servers.lastFrontier(),
+        wake);
   }
 
   /** Returns whether runs may be submitted to {@code router} now. */
@@ -386,19 +331,6 @@ public final class Publishing {
       outstandingBytes += other.getOutstandingBytes();
     }
     return !router.isDraining() && outstandingBytes < MAX_OUTSTANDING_BYTES;
-  }
-
-  NamedProducers getNamedProducers() {
-    return namedProducers;
-  }
-
-  /** Returns whether a frontier covers the held retained messages from before this start. */
-  public boolean hasRestoredSubjects() {
-    return heldSubjectScan.isComplete();
-  }
-
-  UndeliveredSubjects getUndeliveredSubjects() {
-    return undeliveredSubjects;
   }
 
   HeldRouter getHeldRouter() {

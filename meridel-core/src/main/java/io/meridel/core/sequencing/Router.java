@@ -119,14 +119,14 @@ final class Router {
               epoch,
               nextIndex++,
               changed,
-              submission.runs(),
+              submission.run(),
               submission.controlRecords(),
               submission.block()));
     } else if (local != null) {
       long submittedEpoch = epoch;
       local.append(
           new Submission(
-              submission.runs(),
+              submission.run(),
               submission.controlRecords(),
               submission.block(),
               receipt -> {

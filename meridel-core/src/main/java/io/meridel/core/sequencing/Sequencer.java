@@ -1,7 +1,6 @@
 package io.meridel.core.sequencing;
 
 import io.meridel.core.BatchEncoder;
-import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.replication.Replicator;
@@ -54,8 +53,7 @@ public final class Sequencer {
       Custody custody,
       Replicator replicator,
       BatchEncoder encoder,
-      Admission admission,
-      GapPredecessors gaps) {
+      Admission admission) {
     this.context = context;
     this.links = links;
     this.streams = streams;
@@ -77,7 +75,7 @@ public final class Sequencer {
                 stripeIndex);
     this.sideStreams =
         new SideStreams(
-            context, streams, admission, gaps, index -> writerFactory.createWriter(true, index));
+            context, streams, admission, index -> writerFactory.createWriter(true, index));
     for (int index = 0; index < Stripes.MAX_COUNT; index++) {
       sharedWriters.add(writerFactory.createWriter(false, index));
     }

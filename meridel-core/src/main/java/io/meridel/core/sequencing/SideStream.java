@@ -89,19 +89,19 @@ final class SideStream {
     }
     Frontier dependencies = runs.dependencies().join(runs.missing());
     for (Submission submission : runs.submissions()) {
-      lastSequence += submission.countMessages();
+      lastSequence += submission.run().count();
       unacknowledgedRoutes.add(route);
       Consumer<Submission.Receipt> callback =
           receipt -> {
             unacknowledgedRoutes.remove();
-            if (submission.runs().getLast().getLastSequence() == runs.getLastSequence()) {
+            if (submission.run().getLastSequence() == runs.getLastSequence()) {
               onStored.accept(receipt);
             }
             submission.onStored().accept(receipt);
           };
       writer.append(
           new Submission(
-              submission.runs(), submission.controlRecords(), submission.block(), callback),
+              submission.run(), submission.controlRecords(), submission.block(), callback),
           dependencies,
           Ids.NONE);
     }

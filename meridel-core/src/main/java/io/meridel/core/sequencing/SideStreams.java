@@ -2,7 +2,6 @@ package io.meridel.core.sequencing;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
-import io.meridel.core.delivery.GapPredecessors;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
@@ -60,7 +59,7 @@ final class SideStreams {
   private final Context context;
   private final StreamTable streams;
   private final Admission admission;
-  private final GapPredecessors gaps;
+
   private final IntFunction<StreamWriter> writerFactory;
   private final StreamChanges changes;
   private final HeldProducers producers = new HeldProducers();
@@ -78,12 +77,11 @@ final class SideStreams {
       Context context,
       StreamTable streams,
       Admission admission,
-      GapPredecessors gaps,
       IntFunction<StreamWriter> writerFactory) {
     this.context = context;
     this.streams = streams;
     this.admission = admission;
-    this.gaps = gaps;
+
     this.writerFactory = writerFactory;
     this.changes = streams.openChangeFeed();
   }
@@ -109,7 +107,7 @@ final class SideStreams {
     ProducerId producer = ProducerId.generateControl(context.getRandom());
     Submission submission =
         new Submission(
-            List.of(new ProducerRun(producer, 1, 1)),
+            new ProducerRun(producer, 1, 1),
             List.of(barrier),
             Publishing.NO_BLOCK,
             receipt -> onStored.accept(receipt.computeToken(1)));
@@ -293,7 +291,7 @@ final class SideStreams {
       stream =
           new SideStream(
               writerFactory.apply(Stripes.SINGLE_PRODUCER_INDEX), streams, runs.getProducer());
-      gaps.awaitPredecessor(stream.getId(), runs.getFirstRun());
+
     } else {
       stream = new SideStream(writerFactory.apply(Stripes.MULTI_PRODUCER_INDEX), streams, null);
       multiProducerStreams.add(stream);

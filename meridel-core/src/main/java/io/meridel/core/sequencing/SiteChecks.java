@@ -30,6 +30,9 @@ final class SiteChecks {
   /** Each barrier blocks side streams, so the sessions of one interval share it. */
   private static final long BARRIER_INTERVAL_MICROS = Context.SECOND;
 
+  /** A stored message is on two disks, so one silent server cannot hide it. */
+  private static final int MAX_SILENT_SERVERS = 1;
+
   /** What the checks that share a barrier have in common. */
   private record BarrierKey(List<String> sites, List<Long> servers, boolean hasLastFrontier) {
     static BarrierKey create(ControlRecord.SiteBarrier barrier) {
@@ -178,7 +181,7 @@ final class SiteChecks {
           .filter(previousServers::contains)
           .forEach(silentServers::add);
       silentServers.removeIf(round::hasWholeAnswer);
-      return silentServers.size() <= HistoryChecks.MAX_SILENT_SERVERS
+      return silentServers.size() <= MAX_SILENT_SERVERS
           && (round.isComplete(_ -> true)
               || silentServers.stream().allMatch(this::isFailedPreviousServer));
     }

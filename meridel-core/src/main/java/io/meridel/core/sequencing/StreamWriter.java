@@ -62,7 +62,7 @@ final class StreamWriter {
   private AcknowledgementTracker tracker;
   private long nextSequence = 1;
   private long pendingBytes;
-  private long pendingRunCount;
+
   private Frontier dependencies = Frontier.EMPTY;
   private Frontier compactDependencies = Frontier.EMPTY;
   private long batchGroup;
@@ -123,7 +123,6 @@ final class StreamWriter {
       submission.block().retain();
       pending.add(new Pending(submission, runDependencies, routeEpoch, batchGroup));
       pendingBytes += submission.computeBytes();
-      pendingRunCount += submission.runs().size();
     }
   }
 
@@ -143,7 +142,7 @@ final class StreamWriter {
       Pending entry = pending.remove();
       if (entry.routeEpoch() == routeEpoch) {
         pendingBytes -= entry.submission().computeBytes();
-        pendingRunCount -= entry.submission().runs().size();
+
         entry.submission().block().release();
       } else {
         pending.add(entry);
@@ -172,7 +171,7 @@ final class StreamWriter {
       }
       if (pending.element().batchGroup() == batchGroup
           && pendingBytes < getMaxBatchBytes()
-          && pendingRunCount < MAX_BATCH_RUNS
+          && pending.size() < MAX_BATCH_RUNS
           && context.getAge(sealedAt) < interval) {
         context.wakeAt(sealedAt + interval);
         return;
@@ -271,7 +270,7 @@ final class StreamWriter {
     }
     List<Submission> submissions = new ArrayList<>();
     int length = 0;
-    int runCount = 0;
+
     Frontier joined = Frontier.EMPTY;
     // A batch has one kind. Runs pass those of the other kind, but never one of their own route.
     ArrayDeque<Pending> passed = new ArrayDeque<>(0);
@@ -279,7 +278,7 @@ final class StreamWriter {
     long group = pending.element().batchGroup();
     while (!pending.isEmpty()
         && pending.element().batchGroup() == group
-        && runCount < MAX_BATCH_RUNS) {
+        && submissions.size() < MAX_BATCH_RUNS) {
       if (pending.element().submission().isControl() != control
           || (!passed.isEmpty() && passedRoutes.contains(pending.element().routeEpoch()))) {
         passedRoutes.add(pending.element().routeEpoch());
@@ -297,11 +296,10 @@ final class StreamWriter {
       }
       submissions.add(next.submission());
       length += blockSize;
-      runCount += next.submission().runs().size();
     }
     passed.forEach(pending::push);
     pendingBytes -= length;
-    pendingRunCount -= runCount;
+
     BatchHeader header = createHeader(submissions, custodians);
     streams.get(header.stream()).describe(header);
     nextSequence = header.computeLastSequence() + 1;
@@ -344,7 +342,7 @@ final class StreamWriter {
         dependencies,
         custodians,
         tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
-        submissions.stream().flatMap(submission -> submission.runs().stream()).toList(),
+        submissions.stream().map(Submission::run).toList(),
         submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
   }
 

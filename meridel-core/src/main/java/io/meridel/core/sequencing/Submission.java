@@ -10,13 +10,12 @@ import java.util.function.Consumer;
 /**
  * One run on its way into a stream.
  *
- * @param runs the run as a batch header lists it, which is a run for each message if it is named
  * @param controlRecords the run's messages if they are control records, else empty
  * @param block the run's application messages, else empty
  * @param onStored called once if the run is acknowledged
  */
 record Submission(
-    List<ProducerRun> runs,
+    ProducerRun run,
     List<ControlRecord> controlRecords,
     SharedBuffer block,
     Consumer<Receipt> onStored) {
@@ -26,10 +25,6 @@ record Submission(
     Frontier computeToken(int messageCount) {
       return dependencies.advance(stream, streamSequence + messageCount - 1);
     }
-  }
-
-  int countMessages() {
-    return Math.toIntExact(runs.getLast().getLastSequence() - runs.getFirst().firstSequence() + 1);
   }
 
   /** Counts the block and any session updates. Other control records are small. */

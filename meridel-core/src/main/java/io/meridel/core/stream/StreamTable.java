@@ -14,13 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,9 +193,7 @@ public final class StreamTable {
     Frontier compact = compact(closed);
     Frontier candidates =
         compact.subtract(selectAbove(stream -> stream.maxImpliedSequence, compact));
-    return candidates.isEmpty()
-        ? compact
-        : compact.subtract(findImplied(closed, candidates, Map.of()));
+    return candidates.isEmpty() ? compact : compact.subtract(findImplied(closed, candidates));
   }
 
   /** Extends a compact frontier by one batch whose dependencies it covers. */
@@ -222,7 +218,7 @@ public final class StreamTable {
    * takes time linear in the entries of those that it follows.
    */
   public Frontier expand(Frontier closed, Predicate<StreamState> pruned) {
-    return closed.join(collectImplied(closed, Map.of(), pruned, (_, _) -> {}));
+    return closed.join(collectImplied(closed, pruned, (_, _) -> {}));
   }
 
   /**
@@ -230,13 +226,9 @@ public final class StreamTable {
    * to an entry of {@code target}. It costs as much as one call of {@link #implies}.
    */
   public Frontier expandUpTo(Frontier closed, Frontier target) {
-    return expandUpTo(closed, target, Map.of());
-  }
 
-  /** Does the same if each stream of {@code gapTokens} also starts after its token there. */
-  public Frontier expandUpTo(Frontier closed, Frontier target, Map<Long, Frontier> gapTokens) {
     Frontier uncovered = target.subtract(closed);
-    return uncovered.isEmpty() ? closed : closed.join(findImplied(closed, uncovered, gapTokens));
+    return uncovered.isEmpty() ? closed : closed.join(findImplied(closed, uncovered));
   }
 
   /** Returns whether this server knows all entries that {@code closed} implies. */
@@ -279,13 +271,9 @@ public final class StreamTable {
 
   /** Returns whether a causally closed frontier covers {@code other} with its implied entries. */
   public boolean implies(Frontier closed, Frontier other) {
-    return implies(closed, other, Map.of());
-  }
 
-  /** Does the same if each stream of {@code gapTokens} also starts after its token there. */
-  public boolean implies(Frontier closed, Frontier other, Map<Long, Frontier> gapTokens) {
     Frontier uncovered = other.subtract(closed);
-    return uncovered.isEmpty() || findImplied(closed, uncovered, gapTokens).covers(uncovered);
+    return uncovered.isEmpty() || findImplied(closed, uncovered).covers(uncovered);
   }
 
   /** Returns the order of two tokens, or null while an opening frontier is unknown. */
@@ -341,12 +329,15 @@ public final class StreamTable {
    * Returns the implied entries for the streams of {@code target}, in time at most linear in the
    * number of streams that were opened between the oldest of them and {@code closed}.
    */
-  private Frontier findImplied(Frontier closed, Frontier target, Map<Long, Frontier> gapTokens) {
-    long lowest = findLowestGeneration(target, gapTokens);
+  private Frontier findImplied(Frontier closed, Frontier target) {
+    long lowest =
+        IntStream.range(0, target.size())
+            .mapToLong(index -> getGeneration(target.getStreamAt(index)))
+            .min()
+            .orElse(Long.MAX_VALUE);
     Set<Long> covered = new HashSet<>();
     return collectImplied(
         closed,
-        gapTokens,
         stream ->
             covered.size() == target.size()
                 || (stream.getGeneration() > 0 && stream.getGeneration() <= lowest),
@@ -358,40 +349,10 @@ public final class StreamTable {
         });
   }
 
-  /** Returns the lowest generation of a stream that can lead to an entry of {@code target}. */
-  private long findLowestGeneration(Frontier target, Map<Long, Frontier> gapTokens) {
-    long lowest = streamGenerations(target).min().orElse(Long.MAX_VALUE);
-    if (gapTokens.isEmpty()) {
-      return lowest;
-    }
-    // Unlike an opening frontier, a gap can lead to a higher generation.
-    TreeMap<Long, Long> sourcesByTokenGeneration = new TreeMap<>();
-    gapTokens.forEach(
-        (stream, token) ->
-            sourcesByTokenGeneration.merge(
-                streamGenerations(token).max().orElse(0), getGeneration(stream), Math::min));
-    for (Map.Entry<Long, Long> gap : sourcesByTokenGeneration.descendingMap().entrySet()) {
-      if (gap.getKey() >= lowest) {
-        lowest = Math.min(lowest, gap.getValue());
-      }
-    }
-    return lowest;
-  }
-
-  private LongStream streamGenerations(Frontier frontier) {
-    return IntStream.range(0, frontier.size())
-        .mapToLong(index -> getGeneration(frontier.getStreamAt(index)));
-  }
-
-  /**
-   * Joins the opening frontiers and {@code gapTokens} that {@code closed} leads to. {@code visitor}
-   * gets each entry.
-   */
+  /** Joins the opening frontiers that {@code closed} leads to. {@code visitor} gets each entry. */
   private Frontier collectImplied(
-      Frontier closed,
-      Map<Long, Frontier> gapTokens,
-      Predicate<StreamState> pruned,
-      Frontier.EntryConsumer visitor) {
+      Frontier closed, Predicate<StreamState> pruned, Frontier.EntryConsumer visitor) {
+
     Map<Long, Long> implied = new HashMap<>();
     ArrayDeque<Long> unvisited = new ArrayDeque<>();
     closed.forEach((id, _) -> unvisited.add(id));
@@ -405,7 +366,7 @@ public final class StreamTable {
         };
     while (!unvisited.isEmpty()) {
       Long id = unvisited.remove();
-      gapTokens.getOrDefault(id, Frontier.EMPTY).forEach(collector);
+
       StreamState stream = streams.peek(id);
       if (stream != null && stream.getOpening() != null && !pruned.test(stream)) {
         stream.getOpening().forEach(collector);

@@ -91,7 +91,7 @@ final class DigestStorageTest {
   }
 
   private void setDigest(ProducerId name, long number) {
-    ProducerId id = NamedIds.createDigestId(name, fixture.random.nextLong());
+    ProducerId id = LogFixture.createDigestId(name, fixture.random.nextLong());
     setMark(NamedIds.getDigestKey(new ProducerRun(id, number, 1)), number);
   }
 

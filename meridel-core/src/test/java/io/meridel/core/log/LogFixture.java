@@ -6,6 +6,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
@@ -194,5 +195,11 @@ public final class LogFixture implements Log.Replay, Log.Listener {
     Event event = events.remove();
     nowMicros = Math.max(nowMicros, event.timeMicros());
     event.action().run();
+  }
+
+  /** Returns an id of {@code name} that ends with the leading bits of {@code digest}. */
+  static ProducerId createDigestId(ProducerId name, long digest) {
+    long bits = digest >>> (Long.SIZE - Byte.SIZE * NamedIds.DIGEST_BYTES);
+    return new ProducerId(name.high(), NamedIds.getNumberingKey(name).low() + Math.max(3, bits));
   }
 }

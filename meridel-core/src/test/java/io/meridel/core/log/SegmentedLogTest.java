@@ -329,7 +329,7 @@ final class SegmentedLogTest {
   }
 
   private static ProducerId createDigestKey(ProducerId name, long sequence) {
-    ProducerId id = NamedIds.createDigestId(name, Ids.mix(name.low(), sequence));
+    ProducerId id = LogFixture.createDigestId(name, Ids.mix(name.low(), sequence));
     return NamedIds.getDigestKey(new ProducerRun(id, sequence, 1));
   }
 }

@@ -1,12 +1,12 @@
 package io.meridel.server.mqtt;
 
 import io.meridel.core.Subscription;
+import io.meridel.server.mqtt.MeridelProperties.Packet;
 import io.meridel.server.security.Permissions;
 import io.meridel.server.session.Login;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.ProducerId;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
 import io.netty.handler.codec.mqtt.MqttConnectPayload;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expirySeconds the requested life of the session after the connection
  * @param from the start of the session's subscriptions, or null
- * @param producer the named producer of the connection's messages, or null
- * @param contractRequested whether the client has asked for Meridel's user properties
+ * @param propertiesEnabled whether the connection uses {@link MeridelProperties}
  * @param bridge whether the client is another broker, which must not get its own messages back
  */
 record ConnectRequest(
@@ -44,8 +43,7 @@ record ConnectRequest(
     int receiveMaximum,
     Frontier after,
     Subscription.@Nullable Start from,
-    @Nullable ProducerId producer,
-    boolean contractRequested,
+    boolean propertiesEnabled,
     boolean bridge,
     @Nullable Will will) {
   private static final long MAX_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
@@ -79,8 +77,7 @@ record ConnectRequest(
         receiveMaximum,
         after,
         from,
-        producer,
-        contractRequested,
+        propertiesEnabled,
         bridge,
         null);
   }
@@ -139,7 +136,14 @@ record ConnectRequest(
             services.getAuthenticator(), user, new String(password, StandardCharsets.UTF_8));
     SessionConfig config = services.getConfig();
     boolean bridgeWill = isBridgeStateTopic(packet.payload().willTopic());
-    boolean contractRequested = properties.requestsContract(true);
+    boolean enabled = MeridelProperties.isEnabled(properties);
+    if (!enabled) {
+      RemovedProperties.rejectRequests(properties, Packet.CONNECT);
+      RemovedProperties.rejectRequests(
+          new PacketProperties(packet.payload().willProperties()), Packet.WILL);
+    }
+    MeridelProperties own =
+        new MeridelProperties(properties, Packet.CONNECT, enabled, config.clusterId());
     return new ConnectRequest(
         login,
         clientId.isEmpty() ? UUID.randomUUID().toString() : clientId,
@@ -152,13 +156,12 @@ record ConnectRequest(
         (int)
             properties.getPositiveInteger(
                 MqttProperties.RECEIVE_MAXIMUM, "Receive Maximum", Character.MAX_VALUE),
-        properties.parseAfter(config.clusterId(), contractRequested),
-        properties.parseFrom(config.clusterId()),
-        properties.parseProducer(),
-        contractRequested,
+        own.parseAfter(),
+        own.parseFrom(),
+        enabled,
         bridgeFlag || bridgeWill,
         header.isWillFlag() && !bridgeWill
-            ? parseWill(packet, config, login.getPermissions())
+            ? parseWill(packet, config, login.getPermissions(), enabled)
             : null);
   }
 
@@ -181,14 +184,13 @@ record ConnectRequest(
           MqttConnectReturnCode.CONNECTION_REFUSED_BAD_AUTHENTICATION_METHOD,
           "enhanced authentication is unavailable; send a user name and a password");
     }
-    if (properties.hasProducerAndSequence()) {
-      throw MqttException.createRejection(
-          "user property \"sequence\" belongs on each PUBLISH, not on CONNECT");
-    }
   }
 
   private static Will parseWill(
-      MqttConnectMessage packet, SessionConfig config, Permissions permissions) {
+      MqttConnectMessage packet,
+      SessionConfig config,
+      Permissions permissions,
+      boolean propertiesEnabled) {
     MqttConnectVariableHeader header = packet.variableHeader();
     MqttConnectPayload payload = packet.payload();
     if (payload.willTopic() == null) {
@@ -205,9 +207,8 @@ record ConnectRequest(
         Publication.parse(
             config,
             permissions,
-            null,
-            false,
-            false,
+            Packet.WILL,
+            propertiesEnabled,
             flags,
             payload.willTopic(),
             payload.willProperties(),

@@ -11,20 +11,14 @@ import java.util.List;
 
 /** The empty messages that give an app its cursor while no message matches its filters. */
 final class CursorPackets {
-  private static final String TOPIC = "$meridel/cursor";
+  static final String TOPIC = "$meridel/cursor";
 
   private CursorPackets() {}
 
-  /** Returns whether the {@code properties} of a SUBSCRIBE request these messages. */
-  static boolean isRequested(PacketProperties properties) {
-    return properties.getUserProperties().stream()
-        .anyMatch(pair -> pair.key.equals("progress") && pair.value.equals(TOPIC));
-  }
-
   static MqttMessage createPacket(Token cursor, List<String> losses) {
     MqttProperties properties = new MqttProperties();
-    HeaderMapping.addToken(properties, HeaderMapping.CURSOR, cursor);
-    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
+    HeaderMapping.addToken(properties, MeridelProperties.CURSOR, cursor);
+    losses.forEach(loss -> properties.add(new UserProperty(MeridelProperties.LOST, loss)));
     return MqttMessageBuilders.publish()
         .topicName(TOPIC)
         .qos(MqttQoS.AT_MOST_ONCE)

@@ -15,14 +15,9 @@ import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Converts between a message's headers and the QoS and properties of a PUBLISH packet. */
 final class HeaderMapping {
-  static final String ID = "id";
-  static final String TOKEN = "token";
-  static final String CURSOR = "cursor";
-  static final String LOST = "lost";
 
   private static final String QOS = "mqtt-qos";
   private static final String CONTENT_TYPE = "mqtt-content-type";
@@ -50,11 +45,10 @@ final class HeaderMapping {
   }
 
   /** QoS 2 needs no header, because a message without one is delivered at the granted QoS. */
-  static List<Header> createHeaders(
-      MqttFixedHeader flags, PacketProperties source, Predicate<StringPair> isConsumed) {
+  static List<Header> createHeaders(MqttFixedHeader flags, PacketProperties source) {
     List<Header> headers = new ArrayList<>();
     for (StringPair pair : source.getUserProperties()) {
-      if (!isConsumed.test(pair)) {
+      if (!MeridelProperties.isReserved(pair.key)) {
         headers.add(new Header(pair.key, pair.value));
       }
     }
@@ -119,8 +113,8 @@ final class HeaderMapping {
               properties.add(
                   new BinaryProperty(
                       MqttProperties.CORRELATION_DATA, Base64.getDecoder().decode(value)));
-          case ID, TOKEN, CURSOR, LOST ->
-              properties.add(new UserProperty(RENAMED_PREFIX + header.name(), value));
+          case String name when MeridelProperties.isReserved(name) ->
+              properties.add(new UserProperty(sanitizeProperty(RENAMED_PREFIX + name), value));
           default -> properties.add(new UserProperty(sanitizeProperty(header.name()), value));
         }
       } catch (IllegalArgumentException e) {

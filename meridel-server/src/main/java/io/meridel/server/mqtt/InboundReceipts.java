@@ -27,13 +27,10 @@ final class InboundReceipts {
   /** One accepted message, which all its transmissions share. */
   static final class Receipt {
     final long checksum;
-    MessageId id;
+    final MessageId id;
 
     /** Whether an earlier connection received the message, and this one has not published it. */
     boolean restored;
-
-    /** Whether the message is published under properties that may prove to be the app's own. */
-    boolean inferred;
 
     Publisher.@Nullable Stored stored;
 
@@ -45,10 +42,7 @@ final class InboundReceipts {
 
   private final Map<Integer, Receipt> unreleased = new LinkedHashMap<>();
 
-  /** The checksums of the packets that an earlier connection may have stored under a name. */
-  private final Map<Integer, Long> inferredChecksums = new LinkedHashMap<>();
-
-  /** All unnamed producers of a session share {@code high}. */
+  /** All producers of a session share {@code high}. */
   private MessageId nextId;
 
   /** The ids identify the client, also in its later sessions, as No Local requires. */
@@ -62,18 +56,21 @@ final class InboundReceipts {
     return new MessageId(id.producer(), id.sequence() + count);
   }
 
+  long getClientHash() {
+    return nextId.producer().high();
+  }
+
   boolean isOwnProducer(ProducerId producer) {
-    return producer.high() == nextId.producer().high();
+    return producer.high() == getClientHash();
   }
 
   boolean hasReceipt(int packetId) {
     return unreleased.containsKey(packetId);
   }
 
-  /** Returns the first id of a new unnamed producer of the session. */
+  /** Returns the first id of a new producer of the session. */
   MessageId generateFirstId() {
-    return new MessageId(
-        new ProducerId(nextId.producer().high(), ProducerId.generate(RANDOM).low()), 1);
+    return new MessageId(new ProducerId(getClientHash(), ProducerId.generate(RANDOM).low()), 1);
   }
 
   /** Returns the id of a QoS 2 message that has no receipt. */
@@ -97,45 +94,24 @@ final class InboundReceipts {
     return receipt != null && receipt.checksum == checksum ? receipt : null;
   }
 
-  /** Returns whether a packet without a receipt may have a copy under its inferred name. */
-  boolean mayHaveInferredCopy(int packetId, long checksum) {
-    Long stored = inferredChecksums.get(packetId);
-    return stored != null && stored == checksum;
-  }
-
-  /** Returns whether {@link #mayHaveInferredCopy} holds for any packet that is still to come. */
-  boolean awaitsInferredResend() {
-    return !inferredChecksums.isEmpty();
-  }
-
   void put(int packetId, Receipt receipt) {
-    inferredChecksums.remove(packetId);
     unreleased.put(packetId, receipt);
   }
 
   /** Handles PUBREL. Returns false if {@code packetId} is unknown. */
   boolean release(int packetId) {
-    boolean inferred = inferredChecksums.remove(packetId) != null;
-    return unreleased.remove(packetId) != null || inferred;
+
+    return unreleased.remove(packetId) != null;
   }
 
   void removeIf(Predicate<Receipt> predicate) {
     unreleased.values().removeIf(predicate);
   }
 
-  /**
-   * A named producer's message has the same id at every server, so it needs no stored receipt. An
-   * inferred name can stop counting, so its message has one once it is stored.
-   */
   StoredSession.Receipts capture() {
     List<StoredSession.ReceiptRun> runs = new ArrayList<>();
     unreleased.forEach(
         (packetId, receipt) -> {
-          if (!(isOwnProducer(receipt.id.producer())
-              || receipt.restored
-              || (receipt.inferred && receipt.stored != null))) {
-            return;
-          }
           StoredSession.ReceiptRun last = runs.isEmpty() ? null : runs.getLast();
           if (last == null || !advance(last.firstId(), last.receipts().size()).equals(receipt.id)) {
             runs.add(new StoredSession.ReceiptRun(receipt.id, new ArrayList<>()));
@@ -143,24 +119,6 @@ final class InboundReceipts {
           runs.getLast().receipts().add(new StoredSession.Receipt(packetId, receipt.checksum));
         });
     return new StoredSession.Receipts(nextId, false, runs);
-  }
-
-  /** Lists the packets for which {@link #mayHaveInferredCopy} holds at the next connection. */
-  List<StoredSession.Receipt> captureInferred() {
-    List<StoredSession.Receipt> unstored = new ArrayList<>();
-    inferredChecksums.forEach(
-        (packetId, checksum) -> unstored.add(new StoredSession.Receipt(packetId, checksum)));
-    unreleased.forEach(
-        (packetId, receipt) -> {
-          if (receipt.inferred && receipt.stored == null && !isOwnProducer(receipt.id.producer())) {
-            unstored.add(new StoredSession.Receipt(packetId, receipt.checksum));
-          }
-        });
-    return unstored;
-  }
-
-  void restoreInferred(List<StoredSession.Receipt> unstored) {
-    unstored.forEach(receipt -> inferredChecksums.put(receipt.packetId(), receipt.checksum()));
   }
 
   void restore(StoredSession.Receipts stored) {

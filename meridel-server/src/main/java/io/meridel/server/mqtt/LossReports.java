@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The values of the {@code lost} property that a session owes its client. Every packet repeats them
- * until a message carries them as reliably as the client has subscribed.
+ * The values of the {@code meridel-lost} property that a session owes its client. Every packet
+ * repeats them until a message carries them as reliably as the client has subscribed.
  */
 final class LossReports {
   private static final int MAX_COUNT = 32;

@@ -10,6 +10,7 @@ import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.SessionException;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageId;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -63,6 +64,7 @@ final class MqttSession
   private final SubscriptionRequests subscriptionRequests;
   private Phase phase = Phase.CLAIMING;
   private long expirySeconds;
+  private StoredSession.Names storedNames = StoredSession.Names.NONE;
   private @Nullable TopicSubscriptions storedSubscriptions;
   private Map.@Nullable Entry<Long, Frontier> reportedCursor;
 
@@ -126,20 +128,7 @@ final class MqttSession
           reader.handleReply(type, (MqttPubReplyMessageVariableHeader) packet.variableHeader());
       case PUBREL ->
           inbound.release(((MqttMessageIdVariableHeader) packet.variableHeader()).messageId());
-      case SUBSCRIBE -> {
-        MqttSubscribeMessage subscribe = (MqttSubscribeMessage) packet;
-        PacketProperties properties =
-            new PacketProperties(subscribe.idAndPropertiesVariableHeader().properties());
-        long clusterId = server.services.getConfig().clusterId();
-        Subscription.Start from = properties.parseFrom(clusterId);
-        boolean strictTokens = publishRequests.updateStrictTokens(properties);
-        addDependencies(properties.parseAfter(clusterId, strictTokens), from);
-        client.recordRequest();
-        if (CursorPackets.isRequested(properties)) {
-          reader.enableProgress();
-        }
-        subscriptionRequests.subscribe(subscribe, from);
-      }
+      case SUBSCRIBE -> handleSubscribe((MqttSubscribeMessage) packet);
       case UNSUBSCRIBE -> subscriptionRequests.unsubscribe((MqttUnsubscribeMessage) packet);
       case PINGREQ -> {
         reader.handlePing();
@@ -231,7 +220,7 @@ final class MqttSession
       reader.restore(stored, TopicSubscriptions.decode(session.content().subscriptions()));
       receipts.restore(stored.receipts());
       retainedReceipts.restore(stored.retained());
-      inbound.restoreNames(stored.names());
+      storedNames = stored.names();
       inbound.addDependency(stored.dependencies());
     }
     recorder.runWhenStored(() -> accept(session != null));
@@ -268,7 +257,7 @@ final class MqttSession
                 receipts.capture(),
                 inbound.captureDependencies(phase == Phase.FINISHING),
                 retainedReceipts.capture(phase == Phase.FINISHING),
-                inbound.captureNames(),
+                storedNames,
                 reader.getPositionGeneration(),
                 reader.captureRemovedFilters())
             .encode());
@@ -276,7 +265,7 @@ final class MqttSession
 
   @Override
   public boolean isOwnMessage(long stream, MessageId id) {
-    return inbound.isOwnMessage(stream, id);
+    return inbound.isOwnProducer(id.producer()) || storedNames.containsMessage(stream, id);
   }
 
   /**
@@ -329,13 +318,11 @@ final class MqttSession
       return;
     }
     phase = Phase.CONNECTED;
-    writer.writeConnectAck(sessionPresent, request.createAckProperties(server.maxPacketBytes));
+    writer.writeConnectAck(sessionPresent, createAckProperties());
     recorder.accept();
     try {
       addDependencies(request.after(), request.from());
-      if (request.producer() != null) {
-        inbound.requestName(request.producer());
-      }
+
       subscriptionRequests.authorizeFilters();
       if (request.from() != null) {
         reader.seek(request.from());
@@ -345,6 +332,43 @@ final class MqttSession
       onReadFailure(e);
     }
     onAccepted.run();
+  }
+
+  private MqttProperties createAckProperties() {
+    MqttProperties properties = request.createAckProperties(server.maxPacketBytes);
+    if (request.propertiesEnabled()) {
+      HeaderMapping.addToken(
+          properties,
+          MeridelProperties.TOKEN,
+          new Token(server.services.getConfig().clusterId(), recorder.getGrantedFrontier()));
+      if (!recorder.isPersistent()) {
+        properties.add(
+            new MqttProperties.UserProperty(
+                MeridelProperties.PRODUCER, inbound.getIssuedProducer()));
+      }
+    }
+    return properties;
+  }
+
+  private void handleSubscribe(MqttSubscribeMessage packet) {
+    PacketProperties properties =
+        new PacketProperties(packet.idAndPropertiesVariableHeader().properties());
+    if (!request.propertiesEnabled()) {
+      RemovedProperties.rejectRequests(properties, MeridelProperties.Packet.SUBSCRIBE);
+    }
+    MeridelProperties own =
+        new MeridelProperties(
+            properties,
+            MeridelProperties.Packet.SUBSCRIBE,
+            request.propertiesEnabled(),
+            server.services.getConfig().clusterId());
+    Subscription.Start from = own.parseFrom();
+    addDependencies(own.parseAfter(), from);
+    client.recordRequest();
+    if (own.parseFlag(MeridelProperties.PROGRESS)) {
+      reader.enableProgress();
+    }
+    subscriptionRequests.subscribe(packet, from);
   }
 
   private void handleDisconnect(MqttReasonCodeAndPropertiesVariableHeader header) {

@@ -91,7 +91,10 @@ final class OutboundMessage {
     return stream;
   }
 
-  /** Sets the {@code cursor} property, which otherwise is the log's position after the message. */
+  /**
+   * Sets the {@code meridel-cursor} property, which otherwise is the log's position after the
+   * message.
+   */
   void setCursor(Frontier cursor) {
     cursorOverride = cursor;
   }
@@ -153,21 +156,21 @@ final class OutboundMessage {
     }
   }
 
-  /** A message from the state has no position, and has its token only if the client uses tokens. */
-  MqttProperties createProperties(boolean usesTokens) {
+  /** {@code enabled} is whether the client gets {@link MeridelProperties}. */
+  MqttProperties createProperties(boolean enabled) {
     MqttProperties properties = HeaderMapping.createProperties(decodeHeaders());
     for (int identifier : subscriptionIds) {
       properties.add(new IntegerProperty(MqttProperties.SUBSCRIPTION_IDENTIFIER, identifier));
     }
-    losses.forEach(loss -> properties.add(new UserProperty(HeaderMapping.LOST, loss)));
-    if (isFromState() && !usesTokens) {
+    if (!enabled) {
       return properties;
     }
-    properties.add(new UserProperty(HeaderMapping.ID, content.id().toString()));
+    losses.forEach(loss -> properties.add(new UserProperty(MeridelProperties.LOST, loss)));
+    properties.add(new UserProperty(MeridelProperties.ID, content.id().toString()));
     Frontier token = dependencies.advance(stream, streamSequence);
     Frontier cursor = cursorOverride != null ? cursorOverride : computeCursorAfter();
-    HeaderMapping.addToken(properties, HeaderMapping.TOKEN, new Token(clusterId, token));
-    HeaderMapping.addToken(properties, HeaderMapping.CURSOR, new Token(clusterId, cursor));
+    HeaderMapping.addToken(properties, MeridelProperties.TOKEN, new Token(clusterId, token));
+    HeaderMapping.addToken(properties, MeridelProperties.CURSOR, new Token(clusterId, cursor));
     return properties;
   }
 

@@ -39,7 +39,7 @@ final class PacketWriter {
   private final SendQueue queue;
   private boolean version5;
   private boolean problemInformationAllowed;
-  private boolean tokensRequested;
+  private boolean propertiesEnabled;
   private long maxPacketBytes = Long.MAX_VALUE;
   private boolean accepted;
 
@@ -53,9 +53,7 @@ final class PacketWriter {
     PacketProperties properties = new PacketProperties(header.properties());
     problemInformationAllowed =
         version5 && properties.getInteger(MqttProperties.REQUEST_PROBLEM_INFORMATION, 1) != 0;
-    tokensRequested =
-        properties.requestsContract(true)
-            || properties.contains(MqttProperties.REQUEST_PROBLEM_INFORMATION);
+    propertiesEnabled = MeridelProperties.isEnabled(properties);
     maxPacketBytes =
         properties.getPositiveInteger(
             MqttProperties.MAXIMUM_PACKET_SIZE, "Maximum Packet Size", Long.MAX_VALUE);
@@ -83,14 +81,9 @@ final class PacketWriter {
     return version5;
   }
 
-  /**
-   * Returns whether the acknowledgement of a PUBLISH with {@code properties} gets user properties.
-   * They are sent only on request, because some parsers reject them (journal/mqtt-semantics.md).
-   */
-  boolean isTokenRequested(MqttProperties properties) {
-    PacketProperties publish = new PacketProperties(properties);
-    return problemInformationAllowed
-        && (tokensRequested || publish.requestsContract(false) || publish.hasProducerAndSequence());
+  /** Returns whether a PUBACK or PUBREC gets {@link MeridelProperties}. */
+  boolean hasAckProperties() {
+    return problemInformationAllowed && propertiesEnabled;
   }
 
   void writeConnectAck(boolean sessionPresent, MqttProperties properties) {
@@ -101,7 +94,7 @@ final class PacketWriter {
   /** Throws if the packet is over the client's limit: MQTT would drop it, which skips a message. */
   MqttProperties createProperties(OutboundMessage message) {
     MqttProperties properties =
-        version5 ? message.createProperties(tokensRequested) : MqttProperties.NO_PROPERTIES;
+        version5 ? message.createProperties(propertiesEnabled) : MqttProperties.NO_PROPERTIES;
     String topic = message.getContent().subject();
     byte[] payload = message.getContent().payload();
     if (maxPacketBytes != Long.MAX_VALUE

@@ -1,5 +1,6 @@
 package io.meridel.server.mqtt;
 
+import io.meridel.server.mqtt.MeridelProperties.Packet;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.message.InvalidMessageException;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
@@ -30,8 +31,6 @@ final class PublishRequests {
   /** Why the unanswered message cannot be accepted. */
   private @Nullable MqttException unansweredCause;
 
-  private boolean strictTokens;
-
   PublishRequests(
       MqttServer server,
       ConnectRequest connect,
@@ -43,13 +42,6 @@ final class PublishRequests {
     this.writer = writer;
     this.inbound = inbound;
     this.reader = reader;
-    strictTokens = connect.contractRequested();
-  }
-
-  /** Returns whether {@code properties} or an earlier packet has asked for Meridel's properties. */
-  boolean updateStrictTokens(PacketProperties properties) {
-    strictTokens = strictTokens || properties.requestsContract(false);
-    return strictTokens;
   }
 
   void publish(MqttPublishMessage packet) {
@@ -64,33 +56,21 @@ final class PublishRequests {
       refuseSuccessor(qos, unansweredCause);
       return;
     }
-    try {
-      Publication message =
-          Publication.parse(
-              server.services.getConfig(),
-              connect.permissions(),
-              connect.producer(),
-              connect.contractRequested(),
-              updateStrictTokens(new PacketProperties(header.properties())),
-              flags,
-              topic,
-              header.properties(),
-              packet.payload().nioBuffer());
+    // This error and those of a numbering also end the connection of a resend, whose first
+    // transmission may have been valid.
+    if (!connect.propertiesEnabled()) {
+      RemovedProperties.rejectRequests(new PacketProperties(header.properties()), Packet.PUBLISH);
+    }
+    Publication message = parseOrRefuse(packet, topic);
+    if (message != null) {
       inbound.add(
           message,
           qos == 0
               ? null
-              : new InboundRun.Packet(
-                  header.packetId(),
-                  qos,
-                  flags.isDup(),
-                  message.retained(),
-                  writer.isTokenRequested(header.properties())));
+              : new InboundRun.Packet(header.packetId(), qos, flags.isDup(), message.retained()));
       if (message.retained()) {
         reader.markReplaced(topic);
       }
-    } catch (MqttException | InvalidMessageException e) {
-      refuse(flags, MqttException.convert(e));
     }
   }
 
@@ -104,6 +84,23 @@ final class PublishRequests {
                 + flags.remainingLength()
                 + " bytes exceeds the limit of "
                 + server.maxPacketBytes));
+  }
+
+  private @Nullable Publication parseOrRefuse(MqttPublishMessage packet, String topic) {
+    try {
+      return Publication.parse(
+          server.services.getConfig(),
+          connect.permissions(),
+          Packet.PUBLISH,
+          connect.propertiesEnabled(),
+          packet.fixedHeader(),
+          topic,
+          packet.variableHeader().properties(),
+          packet.payload().nioBuffer());
+    } catch (MqttException | InvalidMessageException e) {
+      refuse(packet.fixedHeader(), MqttException.convert(e));
+      return null;
+    }
   }
 
   /**

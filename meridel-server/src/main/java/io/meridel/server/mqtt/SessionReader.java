@@ -54,7 +54,7 @@ final class SessionReader implements Subscriber.Sink {
 
   private final SessionServices services;
   private final ClientChannel client;
-  private final boolean version5;
+  private final boolean propertiesEnabled;
   private final UnsentMemory memory;
   private final EventLoop executor;
   private final SessionRecorder recorder;
@@ -118,7 +118,7 @@ final class SessionReader implements Subscriber.Sink {
       Listener listener) {
     this.services = server.services;
     this.client = writer.getClient();
-    this.version5 = writer.isVersion5();
+    this.propertiesEnabled = request.propertiesEnabled();
     this.memory = server.unsentMemory;
     this.executor = writer.getClient().getChannel().eventLoop();
     this.recorder = recorder;
@@ -358,8 +358,8 @@ final class SessionReader implements Subscriber.Sink {
   /** Continues after the connection became writable or an exchange advanced. */
   void resume() {
     try {
-      if (!version5 && !losses.list().isEmpty()) {
-        // MQTT 3.1.1 has no property for a loss, so Session Present 0 reports it.
+      if (!propertiesEnabled && !losses.list().isEmpty()) {
+        // This client gets no property for a loss, so Session Present 0 reports it.
         throw new SessionException(ErrorCode.MESSAGE_LOST, "declared lost: " + losses.list());
       }
       OutboundMessage firstUnsent = flow.peekUnsent();

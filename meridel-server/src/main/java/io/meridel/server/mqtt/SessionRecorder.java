@@ -342,7 +342,7 @@ final class SessionRecorder {
   private final class EventForwarder implements SessionLease.Listener {
     @Override
     public void onGranted(SessionLease.@Nullable Restored session) {
-      grantedFrontier = loop.getNode().captureFrontier(List.of());
+      grantedFrontier = loop.getNode().captureFrontier();
       Tasks.post(executor, () -> listener.onGranted(session));
     }
 

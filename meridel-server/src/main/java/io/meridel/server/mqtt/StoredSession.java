@@ -5,6 +5,7 @@ import io.meridel.core.session.ReadPosition.RemovedFilters;
 import io.meridel.core.session.SessionLease;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
@@ -44,7 +45,7 @@ record StoredSession(
             prefix.dependencies,
             new Retained(
                 true, PacketIdRange.EMPTY, List.of(), List.of(), List.of(), Frontier.EMPTY),
-            new Names(List.of(), List.of(), List.of(), List.of()),
+            Names.NONE,
             0,
             prefix.window.subscriptionChanged ? RemovedFilters.UNKNOWN : RemovedFilters.NONE);
   }
@@ -80,7 +81,7 @@ record StoredSession(
    * Where the messages that have no exchange yet begin.
    *
    * @param cursor valid for {@link Origin#CURSOR}
-   * @param losses the values of {@code lost} for the next message
+   * @param losses the values of {@code meridel-lost} for the next message
    */
   record Position(Origin origin, Frontier cursor, List<String> losses) {}
 
@@ -142,17 +143,32 @@ record StoredSession(
       Frontier pendingToken) {}
 
   /**
-   * The named messages that count as the session's own.
+   * The named messages that the session has published with release 0.3.0.
    *
-   * @param requested the last name that the client has asked for, if any
-   * @param unstored the QoS 2 packets that may have a copy under an inferred name
-   * @param unnumbered the inferred names that have broken the numbering
+   * @param unstored unused since 0.4.0, like {@code unnumbered}
    */
   record Names(
       List<ProducerId> requested,
-      List<InferredMessages.Range> inferred,
+      List<NamedRange> inferred,
       List<Receipt> unstored,
-      List<ProducerId> unnumbered) {}
+      List<ProducerId> unnumbered) {
+    static final Names NONE = new Names(List.of(), List.of(), List.of(), List.of());
+
+    boolean containsMessage(long stream, MessageId id) {
+      return NamedIds.isNamed(id.producer())
+          && (requested.stream().anyMatch(name -> name.high() == id.producer().high())
+              || inferred.stream().anyMatch(range -> range.containsMessage(stream, id)));
+    }
+  }
+
+  record NamedRange(ProducerId name, long stream, long firstSequence, long lastSequence) {
+    boolean containsMessage(long messageStream, MessageId id) {
+      return stream == messageStream
+          && name.high() == id.producer().high()
+          && id.sequence() >= firstSequence
+          && id.sequence() <= lastSequence;
+    }
+  }
 
   /** Consecutive packet identifiers, which may wrap around. */
   record PacketIdRange(int first, int count) {

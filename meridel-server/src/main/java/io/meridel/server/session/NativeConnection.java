@@ -9,9 +9,10 @@ import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
@@ -52,9 +53,6 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** When the partly read frame began or was last reported to the client, or 0 without one. */
   private long partialFrameNanos;
 
-  private boolean named;
-  private boolean pacedByClient;
-
   private record Session(
       int version, ProducerId producer, Permissions permissions, NativeRequests requests) {}
 
@@ -86,10 +84,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       handleHello(hello);
     } else if (frame instanceof ClientFrame.Publish publish) {
       PublishSession target = selectSession(session, publish.session());
-      if (session.version == 1) {
-        // Protocol version 1 does not mark resends, so any run may be one.
-        target.markNextRunResent(Frontier.EMPTY);
-      }
+
       target.publish(
           session.permissions,
           publish.firstSequence(),
@@ -97,17 +92,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
           publish.token(),
           publish.block());
       updateBackpressure();
-    } else if (frame instanceof ClientFrame.PublishNamed publish) {
-      named = true;
-      selectSession(session, publish.session())
-          .publishNamed(
-              session.permissions,
-              publish.firstSequence(),
-              publish.count(),
-              publish.history(),
-              publish.token(),
-              publish.block());
-      updateBackpressure();
+    } else if (frame instanceof ClientFrame.PublishNamed) {
+      throw createNamedProducerError();
     } else if (frame instanceof ClientFrame.GetFrontier query) {
       answerFrontierQuery(query);
     } else if (frame instanceof ClientFrame.ContinueProducer continuation) {
@@ -130,7 +116,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** A client's pings queue behind a large frame on a slow link, so its progress replaces pongs. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (pacedByClient && decoder.hasPartialFrame() && !client.isClosing()) {
+    if (session != null && decoder.hasPartialFrame() && !client.isClosing()) {
       long nowNanos = System.nanoTime();
       if (partialFrameNanos == 0) {
         partialFrameNanos = nowNanos;
@@ -184,7 +170,8 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               + " is not supported; expected "
               + ClientProtocol.MIN_VERSION
               + ".."
-              + ClientProtocol.VERSION);
+              + ClientProtocol.VERSION
+              + (hello.version() < ClientProtocol.MIN_VERSION ? "; upgrade the client" : ""));
     }
     Login login = Login.authenticate(services.getAuthenticator(), hello.user(), hello.password());
     Permissions permissions = login.getPermissions();
@@ -197,11 +184,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               + Ids.format(config.clusterId()));
     }
     ProducerId producer = hello.producer().bindToUser(hello.user());
-    if (producer.isControl()) {
+    if (producer.isControl() || NamedIds.isNamed(producer)) {
       throw new SessionException(
           ErrorCode.INVALID_REQUEST, "producer id " + producer + " is reserved for servers");
     }
-    pacedByClient = hello.version() > ClientProtocol.MIN_VERSION;
+
     client.admitClient(hello.user());
     client.watchLogin(login, cause -> fail(cause.getCode(), cause.getMessage()));
     session =
@@ -236,6 +223,12 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       client.recordRequest();
       client.runAfterNodeCycle(() -> output.send(new ServerFrame.Pong()));
     }
+  }
+
+  static SessionException createNamedProducerError() {
+    return new SessionException(
+        ErrorCode.UNSUPPORTED_VERSION,
+        "named producers were removed in Meridel 0.4.0: upgrade the client, and replace setProducer with setOutbox, or --producer with --outbox; see Upgrading in the changelog");
   }
 
   private void answerFrontierQuery(ClientFrame.GetFrontier query) {
@@ -303,15 +296,6 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  /** Returns a reason that protocol version 1 has, and that its client handles in the same way. */
-  private static RefusalReason mapToVersion1(RefusalReason reason) {
-    return switch (reason) {
-      case OVERLOADED -> RefusalReason.BUDGET_FULL;
-      case SEQUENCE_CONFLICT, SEQUENCE_EXPIRED -> RefusalReason.SEQUENCE_GAP;
-      default -> reason;
-    };
-  }
-
   private void closePublishSession() {
     if (publishSession != null) {
       publishSession.close();
@@ -326,15 +310,15 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     @Override
-    public UnknownPast getUnknownPast() {
+    public PreviousServers getPreviousServers() {
       return pastDeclaration != null && pastDeclaration.session() == sessionNumber
-          ? pastDeclaration.past()
-          : UnknownPast.DEFAULT;
+          ? pastDeclaration.past().servers()
+          : PreviousServers.NONE;
     }
 
     @Override
     public boolean isPacedByClient() {
-      return pacedByClient;
+      return true;
     }
 
     @Override
@@ -346,7 +330,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     public boolean needsFirstCopies() {
-      // Protocol versions 1 and 2 have no frame for them.
+      // Protocol version 2 has no frame for them.
       return session != null && session.version > 2;
     }
 
@@ -368,15 +352,13 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
               stored.storedOn(),
               stored.held());
       stored.firstCopies().forEach(copy -> output.send(new ServerFrame.FirstCopyFound(copy)));
-      output.send(named ? new ServerFrame.NamedStored(stored.runs(), frame) : frame);
+      output.send(frame);
       updateBackpressure();
     }
 
     @Override
     public void onRefused(long firstSequence, RefusalReason reason, String detail) {
-      output.send(
-          new ServerFrame.Refused(
-              sessionNumber, firstSequence, pacedByClient ? reason : mapToVersion1(reason)));
+      output.send(new ServerFrame.Refused(sessionNumber, firstSequence, reason));
       updateBackpressure();
     }
   }

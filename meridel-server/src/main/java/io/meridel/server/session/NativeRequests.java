@@ -46,8 +46,8 @@ final class NativeRequests {
   private final UnsentLimiter unsentLimiter;
   private final Permissions permissions;
   private final int protocolVersion;
-  private final String user;
   private final long clientId;
+
   private final Executor executor;
   private final DurableRequests durables;
   private final GroupRequests groups;
@@ -87,7 +87,7 @@ final class NativeRequests {
     this.output = output;
     this.unsentLimiter = new UnsentLimiter(client, services.unsentBytes, this::resumeSubscriptions);
     client.getChannel().pipeline().addLast(unsentLimiter);
-    this.user = user;
+
     this.batchWriter =
         new StripeWriter(
             output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
@@ -180,20 +180,17 @@ final class NativeRequests {
               id,
               () -> loop.call(node -> node.compactToken(token)),
               compact -> new ServerFrame.Compacted(id, compact));
-      case ClientFrame.GetLastSequence(long id, ProducerId name) ->
-          runQuery(
-              id,
-              () -> services.queries.findLastSequence(name.bindToUser(user)),
-              sequence -> new ServerFrame.LastSequence(id, sequence));
-      case ClientFrame.GetCurrentFrontier(
-              long id,
-              List<Long> subjectHashes,
-              PreviousServers firstServer) ->
+      case ClientFrame.GetLastSequence request ->
+          beginRequest(
+              request.id(),
+              () -> {
+                throw NativeConnection.createNamedProducerError();
+              });
+      case ClientFrame.GetCurrentFrontier(long id, var _, PreviousServers firstServer) ->
           runQuery(
               id,
               () ->
                   services.queries.findCurrentFrontier(
-                      subjectHashes,
                       firstServer.ids().contains(services.getConfig().server().computeId())
                           ? PreviousServers.NONE
                           : firstServer),

@@ -8,7 +8,6 @@ import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import java.util.LinkedHashSet;
@@ -55,13 +54,6 @@ final class PendingQueries implements NodeListener {
     return submit(comparisons, node -> node.compareTokens(first, second));
   }
 
-  /** Answers once this server has delivered what its component has acknowledged by now. */
-  CompletableFuture<Long> findLastSequence(ProducerId name) {
-    return submit(comparisons, node -> node.findLastSequence(name))
-        .thenCompose(_ -> awaitBarrier(Node::awaitComponent))
-        .thenCompose(_ -> submit(comparisons, node -> node.findLastSequence(name)));
-  }
-
   /** Completes once {@code barrier} has passed, and fails if this server is too far behind. */
   CompletableFuture<Boolean> awaitBarrier(BiConsumer<Node, Consumer<Boolean>> barrier) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -76,19 +68,17 @@ final class PendingQueries implements NodeListener {
   }
 
   /** Fails while this server is catching up, so that the client asks another one. */
-  CompletableFuture<Frontier> findCurrentFrontier(
-      List<Long> subjectHashes, PreviousServers previousServers) {
+  CompletableFuture<Frontier> findCurrentFrontier(PreviousServers previousServers) {
     CompletableFuture<Frontier> result = new CompletableFuture<>();
     loop.execute(
         () -> {
-          Frontier frontier = loop.getNode().findCurrentFrontier(subjectHashes);
+          Frontier frontier = loop.getNode().findCurrentFrontier();
           if (frontier == null || previousServers.isEmpty()) {
             completeOrFail(result, frontier, "this server is catching up");
           } else {
             loop.getNode()
                 .captureFrontierAfter(
                     previousServers,
-                    subjectHashes,
                     () -> {},
                     checked -> completeOrFail(result, checked, "this server refuses sends"));
           }

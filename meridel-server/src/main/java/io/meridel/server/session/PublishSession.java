@@ -4,25 +4,19 @@ import io.meridel.core.Publisher;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
-import io.meridel.wire.message.MessageDigests;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +36,7 @@ public final class PublishSession {
   private final boolean predecessorInToken;
   private final boolean exemptFromDrain;
   private final Publisher.@Nullable Fence fence;
-  private final UnknownPast unknownPast;
+  private final PreviousServers previousServers;
   private final NodeLoop loop;
   private final Executor executor;
   private final ProducerId producer;
@@ -56,9 +50,6 @@ public final class PublishSession {
 
   /** Only the node's thread uses this. */
   private boolean refusedAtNode;
-
-  /** By the first number of each run. Only the node's thread uses this. */
-  private final Map<Long, Frontier> requiredReplacements = new HashMap<>();
 
   private boolean closed;
 
@@ -85,8 +76,8 @@ public final class PublishSession {
       return false;
     }
 
-    default UnknownPast getUnknownPast() {
-      return UnknownPast.DEFAULT;
+    default PreviousServers getPreviousServers() {
+      return PreviousServers.NONE;
     }
 
     /** See {@link Publisher.Listener#getFence}. */
@@ -133,7 +124,7 @@ public final class PublishSession {
     this.predecessorInToken = listener.isPredecessorInToken();
     this.fence = listener.getFence();
     this.exemptFromDrain = listener.isExemptFromDrain();
-    this.unknownPast = listener.getUnknownPast();
+    this.previousServers = listener.getPreviousServers();
     loop.execute(() -> publisher = loop.getNode().openPublisher(producer, new OutcomeForwarder()));
   }
 
@@ -144,31 +135,9 @@ public final class PublishSession {
    */
   public void publish(
       Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
-    SharedBuffer accepted =
-        acceptRun(permissions, firstSequence, count, token, block, /* possibleResend= */ false);
+    SharedBuffer accepted = acceptRun(permissions, firstSequence, count, token, block);
     if (accepted != null) {
-      passToNode(
-          List.of(new ProducerRun(producer, firstSequence, count)),
-          accepted,
-          target -> target.publish(firstSequence, count, token, accepted));
-    }
-  }
-
-  /** Publishes a run of a named producer, under the rules of {@link #publish}. */
-  public void publishNamed(
-      Permissions permissions,
-      long firstSequence,
-      int count,
-      SendHistory history,
-      Frontier token,
-      SharedBuffer block) {
-    SharedBuffer accepted =
-        acceptRun(
-            permissions, firstSequence, count, token, block, history != SendHistory.NEVER_SENT);
-    if (accepted != null) {
-      List<ProducerRun> messages = MessageDigests.computeRuns(producer, firstSequence, block);
-      passToNode(
-          messages, accepted, target -> target.publishNamed(messages, history, token, accepted));
+      passToNode(new ProducerRun(producer, firstSequence, count), token, accepted);
     }
   }
 
@@ -185,17 +154,18 @@ public final class PublishSession {
   }
 
   /** A run that exceeds the quota passes if it is a duplicate, which only the node can tell. */
-  private void passToNode(List<ProducerRun> ids, SharedBuffer block, Consumer<Publisher> action) {
+  private void passToNode(ProducerRun run, Frontier token, SharedBuffer block) {
     InvalidMessageException quotaError = runs.getLast().quotaError;
     block.retain();
     loop.execute(
         () -> {
-          if (!refusedAtNode && quotaError != null && !loop.getNode().hasDeliveredRuns(ids)) {
+          if (!refusedAtNode && quotaError != null && !loop.getNode().hasDeliveredRun(run)) {
             refusedAtNode = true;
-            postRefusal(ids.getFirst().firstSequence(), quotaError);
+            postRefusal(run.firstSequence(), quotaError);
           }
           if (!refusedAtNode) {
-            action.accept(Objects.requireNonNull(publisher));
+            Objects.requireNonNull(publisher)
+                .publish(run.firstSequence(), run.count(), token, block);
           }
           block.release();
         });
@@ -206,12 +176,7 @@ public final class PublishSession {
    * or ignored.
    */
   private @Nullable SharedBuffer acceptRun(
-      Permissions permissions,
-      long firstSequence,
-      int count,
-      Frontier token,
-      SharedBuffer block,
-      boolean possibleResend) {
+      Permissions permissions, long firstSequence, int count, Frontier token, SharedBuffer block) {
     if (refused || closed) {
       return null;
     }
@@ -228,7 +193,7 @@ public final class PublishSession {
           "the token of the run at sequence " + firstSequence + " does not cover its firstToken");
     }
     boolean replacesOnlyOwnValues =
-        (possibleResend || retainedContext.resent()) && retainedContext.predecessors().isEmpty();
+        retainedContext.resent() && retainedContext.predecessors().isEmpty();
     boolean hasRetained;
     try {
       hasRetained = validateRun(permissions, count, token, block);
@@ -244,11 +209,7 @@ public final class PublishSession {
         releaseQuota =
             services.retainedQuota.reserveGrowth(block, replacesOnlyOwnValues ? producer : null);
       } catch (InvalidMessageException e) {
-        releaseQuota =
-            possibleResend && replacesOnlyOwnValues
-                ? tryReserveReplacement(firstSequence, block)
-                : null;
-        quotaError = releaseQuota == null ? e : null;
+        quotaError = e;
       }
     }
     nextSequence = firstSequence + count;
@@ -263,22 +224,6 @@ public final class PublishSession {
     blockBytes += run.blockBytes;
     services.publishBytes.charge(run.chargedBytes);
     return hasRetained ? RetainedBlocks.createEnvelope(block, retainedContext) : block;
-  }
-
-  /**
-   * Reserves the growth of a possible resend as if it replaced all values, which the node then
-   * verifies. Returns null if that exceeds the quota too.
-   */
-  private @Nullable Runnable tryReserveReplacement(long firstSequence, SharedBuffer block) {
-    Runnable releaseQuota;
-    try {
-      releaseQuota = services.retainedQuota.reserveGrowth(block, null);
-    } catch (InvalidMessageException _) {
-      return null;
-    }
-    Frontier replaced = services.retainedQuota.joinValueTokens(block);
-    loop.execute(() -> requiredReplacements.put(firstSequence, replaced));
-    return releaseQuota;
   }
 
   private void postRefusal(long firstSequence, InvalidMessageException error) {
@@ -388,8 +333,8 @@ public final class PublishSession {
     }
 
     @Override
-    public UnknownPast getUnknownPast() {
-      return unknownPast;
+    public PreviousServers getPreviousServers() {
+      return previousServers;
     }
 
     @Override
@@ -410,11 +355,6 @@ public final class PublishSession {
     @Override
     public boolean needsFirstCopies() {
       return needsFirstCopies;
-    }
-
-    @Override
-    public Frontier takeRequiredReplacement(long firstSequence) {
-      return Objects.requireNonNullElse(requiredReplacements.remove(firstSequence), Frontier.EMPTY);
     }
 
     @Override

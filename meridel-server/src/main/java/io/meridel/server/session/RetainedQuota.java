@@ -2,7 +2,6 @@ package io.meridel.server.session;
 
 import io.meridel.core.retained.RetainedSource;
 import io.meridel.core.retained.RetainedState;
-import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -69,21 +68,7 @@ final class RetainedQuota {
     return () -> removeReservations(growthByKey);
   }
 
-  /** Joins the tokens of the present values of the subjects that {@code block} sets. */
-  Frontier joinValueTokens(SharedBuffer block) {
-    RetainedState state = source.get().getLatestState();
-    Frontier token = Frontier.EMPTY;
-    for (MessageReader reader = MessageBlock.parse(block).createReader(); reader.advance(); ) {
-      if (reader.getPayloadLength() > 0 && reader.isRetained()) {
-        for (RetainedMessage value : state.getMessages(reader.getSubject())) {
-          token = token.join(value.computeToken());
-        }
-      }
-    }
-    return token;
-  }
-
-  /** All ids of one name, or of one MQTT client, share their high half. */
+  /** All ids of one MQTT client share their high half. */
   private static boolean isFromProducer(RetainedMessage value, ProducerId producer) {
     return value.id().producer().high() == producer.high();
   }

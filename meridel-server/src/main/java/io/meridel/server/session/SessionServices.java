@@ -6,7 +6,6 @@ import io.meridel.core.retained.RetainedState;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
 import io.meridel.wire.Frontier;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -129,9 +128,9 @@ public final class SessionServices implements AutoCloseable {
    * Completes on the node's thread with {@link Node#captureFrontier}. It precedes the node's queued
    * runs, since a publisher waits for it.
    */
-  public CompletableFuture<Frontier> captureFrontier(Collection<Long> subjectHashes) {
+  public CompletableFuture<Frontier> captureFrontier() {
     return CompletableFuture.supplyAsync(
-        () -> loop.getNode().captureFrontier(subjectHashes), loop::executeControl);
+        () -> loop.getNode().captureFrontier(), loop::executeControl);
   }
 
   /** Completes once this server has delivered {@code cursor}. Cancelling it drops the query. */

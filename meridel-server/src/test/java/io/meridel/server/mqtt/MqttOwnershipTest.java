@@ -81,9 +81,10 @@ class MqttOwnershipTest {
     MqttProperties properties = new MqttProperties();
     properties.add(new MqttProperties.IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
     properties.add(new MqttProperties.IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    properties.add(new MqttProperties.UserProperty(MeridelProperties.ENABLE, "true"));
     RawMqttClient client = new RawMqttClient(server);
     client.connect(createConnect("a").properties(properties));
-    client.subscribe("track/#", 1, "from", "earliest");
+    client.subscribe("track/#", 1, "meridel-from", "earliest");
     client.receivePublish("track/1");
     server.changeNode(node -> node.setConfirmationsPaused(true));
     client.send(RawMqttClient.createReply(MqttMessageType.PUBACK, 1));

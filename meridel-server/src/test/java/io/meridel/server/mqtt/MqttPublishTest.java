@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createEnabledConnect;
 import static io.meridel.server.mqtt.RawMqttClient.createPublish;
 import static io.meridel.server.mqtt.RawMqttClient.createReply;
 import static io.netty.handler.codec.mqtt.MqttMessageType.PUBACK;
@@ -14,11 +15,7 @@ import io.meridel.server.session.FakeNode;
 import io.meridel.server.session.SessionFixture;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
-import io.meridel.wire.PreviousServers;
-import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.Token;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
@@ -53,7 +50,7 @@ class MqttPublishTest {
     server.changeNode(node -> node.setWritesPaused(true));
     RawMqttClient client = new RawMqttClient(server);
     client.send(
-        createConnect("a", "after", "").build(),
+        createEnabledConnect("a").build(),
         createPublish("a", 1, 1, false),
         createPublish("b", 0, 0, false),
         createPublish("c", 1, 2, false));
@@ -61,25 +58,10 @@ class MqttPublishTest {
     client.expectNoPacket();
     server.changeNode(node -> node.setWritesPaused(false));
     assertThat(client.receiveReply(PUBACK, 1))
-        .containsEntry("token", formatToken(Frontier.of(FakeNode.STREAM, 1)))
-        .containsEntry("held", "false");
-    assertThat(client.receiveReply(PUBACK, 2).get("id")).endsWith(":3");
+        .containsEntry("meridel-token", formatToken(Frontier.of(FakeNode.STREAM, 1)))
+        .containsEntry("meridel-held", "false");
+    assertThat(client.receiveReply(PUBACK, 2).get("meridel-id")).endsWith(":3");
     assertThat(listRuns()).hasSize(1);
-  }
-
-  @Test
-  void sessionOfTheNextNameGetsTheTokenOfTheLastAcknowledgement() throws IOException {
-    server.changeNode(
-        node -> node.firstCopies = List.of(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));
-    RawMqttClient client = connect("a");
-    client.send(
-        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1"),
-        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1"));
-    client.receiveReply(PUBACK, 1);
-    client.receiveReply(PUBACK, 2);
-
-    List<Frontier> tokens = server.queryNode(node -> List.copyOf(node.previousOutcomeTokens));
-    assertThat(tokens).containsExactly(Frontier.EMPTY, Frontier.of(99, 5));
   }
 
   @Test
@@ -88,13 +70,13 @@ class MqttPublishTest {
         node -> node.firstCopies = List.of(new FirstCopy(1, 1, 99, 5, Frontier.EMPTY)));
     RawMqttClient client = new RawMqttClient(server);
     client.send(
-        createConnect("a", "after", "").build(),
+        createEnabledConnect("a").build(),
         createPublish("a", 1, 1, false),
         createPublish("b", 1, 2, false));
     client.receive(MqttMessageType.CONNACK);
-    assertThat(client.receiveReply(PUBACK, 1)).containsEntry("token", formatToken(REMOTE));
+    assertThat(client.receiveReply(PUBACK, 1)).containsEntry("meridel-token", formatToken(REMOTE));
     assertThat(client.receiveReply(PUBACK, 2))
-        .containsEntry("token", formatToken(Frontier.of(FakeNode.STREAM, 2)));
+        .containsEntry("meridel-token", formatToken(Frontier.of(FakeNode.STREAM, 2)));
   }
 
   @ParameterizedTest
@@ -131,7 +113,7 @@ class MqttPublishTest {
 
     RawMqttClient resumed = connect("a");
     resumed.send(createPublish("hold", 2, 2, true));
-    assertThat(resumed.receiveReply(PUBREC, 2).get("id")).endsWith(":2");
+    assertThat(resumed.receiveReply(PUBREC, 2).get("meridel-id")).endsWith(":2");
     assertThat(listRuns().getLast().token()).isEqualTo(Frontier.of(FakeNode.STREAM, 1));
   }
 
@@ -142,20 +124,20 @@ class MqttPublishTest {
     first.send(createPublish("a", 2, 1, false));
     first.expectNoPacket();
     RawMqttClient second = new RawMqttClient(server);
-    second.send(createConnect("a", "after", "").build(), createPublish("a", 2, 1, true));
+    second.send(createEnabledConnect("a").build(), createPublish("a", 2, 1, true));
     first.expectDisconnect(Disconnect.SESSION_TAKEN_OVER, "identifier");
     server.changeNode(node -> node.setWritesPaused(false));
     second.receive(MqttMessageType.CONNACK);
-    String id = second.receiveReply(PUBREC, 1).get("id");
+    String id = second.receiveReply(PUBREC, 1).get("meridel-id");
     second.send(createPublish("a", 2, 1, true));
-    assertThat(second.receiveReply(PUBREC, 1)).containsEntry("id", id);
+    assertThat(second.receiveReply(PUBREC, 1)).containsEntry("meridel-id", id);
     // Each connection stores one copy, and delivery removes the second because its id is the same.
     assertThat(listRuns())
         .extracting(stored -> stored.run().producer() + ":" + stored.run().getLastSequence())
         .containsExactly(id, id);
 
     second.send(createPublish("other", 2, 1, true));
-    assertThat(second.receiveReply(PUBREC, 1).get("id")).isNotEqualTo(id);
+    assertThat(second.receiveReply(PUBREC, 1).get("meridel-id")).isNotEqualTo(id);
     second.send(createReply(PUBREL, 1));
     second.receiveReply(PUBCOMP, 1);
   }
@@ -196,8 +178,8 @@ class MqttPublishTest {
         "the run is refused twice", () -> server.queryNode(node -> node.refusedCount) > 1);
     server.changeNode(node -> node.refusal = null);
 
-    assertThat(client.receiveReply(PUBACK, 1).get("id")).endsWith(":1");
-    assertThat(client.receiveReply(PUBACK, 2).get("id")).endsWith(":2");
+    assertThat(client.receiveReply(PUBACK, 1).get("meridel-id")).endsWith(":1");
+    assertThat(client.receiveReply(PUBACK, 2).get("meridel-id")).endsWith(":2");
   }
 
   @Test
@@ -250,89 +232,6 @@ class MqttPublishTest {
   }
 
   @Test
-  void producerNameIsBoundToTheUser() throws IOException {
-    RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect("a", "producer", "desk").username(SessionFixture.RESTRICTED_USER));
-    client.send(createPublish("crew/1", 1, 1, false, "sequence", "1"));
-    ProducerId unbound = ProducerId.hashName("desk");
-    assertThat(client.receiveReply(PUBACK, 1).get("id"))
-        .startsWith(Ids.format(unbound.bindToUser(SessionFixture.RESTRICTED_USER).high()))
-        .doesNotStartWith(Ids.format(unbound.high()))
-        .endsWith(":1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void firstTokenIsADependencyAndMakesThePastKnown(boolean connectRequests) throws IOException {
-    RawMqttClient client = new RawMqttClient(server);
-    client.connect(connectRequests ? createConnect("a", "after", "") : createConnect("a"));
-    String token = formatToken(REMOTE);
-    client.send(
-        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1", "first-token", token),
-        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1", "after", token),
-        createPublish("a", 1, 3, false, "producer", "crew", "sequence", "1", "first-token", ""));
-    for (int packetId = 1; packetId <= 3; packetId++) {
-      client.receiveReply(PUBACK, packetId);
-    }
-
-    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
-    assertThat(pasts)
-        .containsExactly(
-            new UnknownPast(PreviousServers.NONE, 0), UnknownPast.DEFAULT, UnknownPast.DEFAULT);
-    assertThat(listRuns().getFirst().token()).isEqualTo(REMOTE);
-  }
-
-  @Test
-  void firstTokenOfAnAppThatAsksForNothingIsNoToken() throws IOException {
-    RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect("a"));
-    client.send(
-        createPublish("a", 1, 1, false, "producer", "crew", "sequence", "1", "first-token", "x"));
-    client.receiveReply(PUBACK, 1);
-
-    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
-    assertThat(pasts).containsExactly(UnknownPast.DEFAULT);
-  }
-
-  @Test
-  void onlyTheFirstSessionOfANameHasAnUnknownPast() throws IOException {
-    RawMqttClient client = connect("a");
-    client.send(
-        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "1"),
-        createPublish("a", 1, 2, false, "producer", "yard", "sequence", "1"),
-        createPublish("a", 1, 3, false, "producer", "desk", "sequence", "2"));
-    for (int packetId = 1; packetId <= 3; packetId++) {
-      client.receiveReply(PUBACK, packetId);
-    }
-
-    List<UnknownPast> pasts = server.queryNode(node -> List.copyOf(node.unknownPasts));
-    assertThat(pasts)
-        .containsExactly(
-            UnknownPast.DEFAULT, UnknownPast.DEFAULT, new UnknownPast(PreviousServers.NONE, 0));
-  }
-
-  @Test
-  void changeOfProducerWaitsForTheTokenOfThePreviousMessage() throws IOException {
-    RawMqttClient client = connect("a");
-    client.send(
-        createPublish("a", 1, 1, false),
-        createPublish("a", 1, 2, false, "producer", "desk", "sequence", "7"),
-        createPublish(
-            "a", 1, 3, false, "producer", "desk", "sequence", "8", "after", formatToken(REMOTE)),
-        createPublish("a", 1, 4, false, "producer", "desk", "sequence", "10"));
-    client.receiveReply(PUBACK, 1);
-    assertThat(client.receiveReply(PUBACK, 2).get("id"))
-        .startsWith(Ids.format(ProducerId.hashName("desk").high()))
-        .endsWith(":7");
-    client.receiveReply(PUBACK, 3);
-    client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "sequence_gap");
-    Frontier first = Frontier.of(FakeNode.STREAM, 1);
-    assertThat(listRuns())
-        .extracting(FakeNode.StoredRun::token)
-        .containsExactly(Frontier.EMPTY, first, first.join(REMOTE));
-  }
-
-  @Test
   void unavailableFeaturesAndBadPropertiesAreRejectedWithTheCause() throws IOException {
     MqttProperties expiry = new MqttProperties();
     expiry.add(new MqttProperties.IntegerProperty(MqttProperties.PUBLICATION_EXPIRY_INTERVAL, 5));
@@ -342,21 +241,10 @@ class MqttPublishTest {
     expectRejection(
         createPublish("$SYS/a", 1, 1, false), Disconnect.TOPIC_NAME_INVALID, "reserved");
     expectRejection(
-        createPublish("a", 1, 1, false, "after", new Token(1, REMOTE).toString()),
+        createPublish("a", 1, 1, false, "meridel-after", new Token(1, REMOTE).toString()),
         rejected,
         "another cluster");
-    RawMqttClient named = new RawMqttClient(server);
-    named.connect(createConnect("named", "producer", "desk"));
-    named.send(createPublish("a", 1, 1, false));
-    named.expectDisconnect(rejected, "together");
-    expectRejection(
-        createPublish("a", 1, 1, false, "first-token", formatToken(REMOTE) + "\n"),
-        rejected,
-        "first-token");
-    expectRejection(
-        createPublish("a", 1, 1, false, "producer", "desk", "sequence", "-1"),
-        rejected,
-        "positive");
+
     for (int payloadBytes : List.of(SessionFixture.MAX_PAYLOAD_BYTES + 1, 4 << 20)) {
       expectRejection(
           new MqttPublishMessage(
@@ -382,45 +270,6 @@ class MqttPublishTest {
         createPublish("position", 0, 0, false),
         createPublish("position", 1, 1, false));
     bridge.receiveReply(PUBACK, 1);
-  }
-
-  @Test
-  void ownPropertiesOfAnAppAreHeadersUnlessItAsksForTheirMeaning() throws IOException {
-    RawMqttClient subscriber = connect("subscriber");
-    subscriber.subscribe("#", 0);
-    RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect("a", "sequence", "4", "after", "lunch"));
-    for (String text :
-        List.of(
-            "sequence 7",
-            "producer acme",
-            "after lunch",
-            "producer acme sequence x",
-            "producer acme sequence 1",
-            "producer acme sequence 900",
-            "producer acme sequence 900")) {
-      String[] properties = text.split(" ", -1);
-      client.send(createPublish("a", 1, 1, false, properties));
-      client.receiveReply(PUBACK, 1);
-      assertThat(
-              RawMqttClient.getUserProperties(
-                  subscriber.receivePublish("a").variableHeader().properties()))
-          .containsAllEntriesOf(
-              RawMqttClient.getUserProperties(RawMqttClient.createProperties(properties)));
-    }
-    assertThat(listRuns()).allMatch(stored -> stored.run().firstSequence() < 900);
-  }
-
-  @Test
-  void nameThatHasBrokenItsNumberingIsDeduplicatedByNoLaterConnection() throws IOException {
-    List<String> ids = new ArrayList<>();
-    for (String sequence : List.of("1", "5", "1", "1")) {
-      RawMqttClient client = new RawMqttClient(server);
-      client.connect(createConnect(""));
-      client.send(createPublish("hold", 1, 1, false, "producer", "app", "sequence", sequence));
-      ids.add(client.receiveReply(PUBACK, 1).get("id"));
-    }
-    assertThat(ids).doesNotHaveDuplicates();
   }
 
   @Test
@@ -493,7 +342,7 @@ class MqttPublishTest {
 
   private RawMqttClient connect(String clientId) throws IOException {
     RawMqttClient client = new RawMqttClient(server);
-    client.connect(createConnect(clientId, "after", ""));
+    client.connect(createEnabledConnect(clientId));
     return client;
   }
 

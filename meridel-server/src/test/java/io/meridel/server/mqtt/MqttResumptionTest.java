@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createEnabledConnect;
 import static io.meridel.server.mqtt.RawMqttClient.createPublish;
 import static io.meridel.server.mqtt.RawMqttClient.createReply;
 import static io.meridel.server.mqtt.RawMqttClient.getUserProperties;
@@ -21,7 +22,6 @@ import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,7 +32,7 @@ class MqttResumptionTest {
 
   @Test
   void subscriptionAtLatestHasItsPositionWhileResendsWait() throws IOException {
-    RawMqttClient first = connect(createConnect("a"));
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.subscribe("old", 1);
     for (int count = 0; count < 3; count++) {
       server.deliver("old");
@@ -41,9 +41,10 @@ class MqttResumptionTest {
     MqttProperties properties = new MqttProperties();
     properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
     properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
+    properties.add(new MqttProperties.UserProperty(MeridelProperties.ENABLE, "true"));
     RawMqttClient resumed = connect(createConnect("a").properties(properties));
     resumed.receivePublish("old");
-    resumed.subscribe("new/#", 1, "from", "latest");
+    resumed.subscribe("new/#", 1, "meridel-from", "latest");
     server.deliver("new/1");
     for (int packetId = 1; packetId < 3; packetId++) {
       resumed.send(createReply(PUBACK, packetId));
@@ -56,57 +57,43 @@ class MqttResumptionTest {
 
   @Test
   void cursorOfAResentMessageCoversOnlyWhatTheClientHas() throws IOException {
-    RawMqttClient first = connect(createConnect("a"));
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.subscribe("a/#", 1);
     server.deliver("a/1");
     server.deliver("a/2");
     first.receivePublish("a/1");
     first.receivePublish("a/2");
-    RawMqttClient sameOrder = connect(createConnect("a"));
+    RawMqttClient sameOrder = connect(createEnabledConnect("a"));
     assertThat(receiveCursor(sameOrder, "a/1")).isEqualTo(1);
     assertThat(receiveCursor(sameOrder, "a/2")).isEqualTo(2);
 
     // The next server has the two messages in the opposite order.
     server.changeNode(FakeNode::swapFirstRuns);
-    RawMqttClient otherOrder = connect(createConnect("a"));
+    RawMqttClient otherOrder = connect(createEnabledConnect("a"));
     assertThat(receiveCursor(otherOrder, "a/1")).isZero();
   }
 
   @Test
   void subscriberThatAsksForProgressGetsItsFirstCursorAtOnce() throws IOException {
     server.deliver("a/1", "a/2");
-    RawMqttClient client = connect(createConnect("a"));
-    client.subscribe("a/#", 1, "from", "latest", "progress", "$meridel/cursor");
+    RawMqttClient client = connect(createEnabledConnect("a"));
+    client.subscribe("a/#", 1, "meridel-from", "latest", "meridel-progress", "true");
     assertThat(receiveCursor(client, "$meridel/cursor")).isEqualTo(2);
   }
 
   @Test
   void qos2RetransmissionWithoutDupKeepsItsId() throws IOException {
-    RawMqttClient first = connect(createConnect("a", "after", ""));
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.send(createPublish("hold", 2, 1, false));
-    String id = first.receiveReply(PUBREC, 1).get("id");
-    RawMqttClient resumed = connect(createConnect("a", "after", ""));
+    String id = first.receiveReply(PUBREC, 1).get("meridel-id");
+    RawMqttClient resumed = connect(createEnabledConnect("a"));
     resumed.send(createPublish("hold", 2, 1, false));
-    assertThat(resumed.receiveReply(PUBREC, 1)).containsEntry("id", id);
+    assertThat(resumed.receiveReply(PUBREC, 1)).containsEntry("meridel-id", id);
   }
 
   @Test
-  void qos2ResendIsStoredOnceAfterTheAppsOwnNumberingHasBroken() throws IOException {
-    List<Integer> runCounts = new ArrayList<>();
-    for (boolean duplicate : List.of(false, true)) {
-      RawMqttClient client = connect(createConnect("a"));
-      client.send(createPublish("hold", 2, 1, duplicate, "producer", "desk", "sequence", "1"));
-      client.receiveReply(PUBREC, 1);
-      client.send(createPublish("release", 2, 2, duplicate, "producer", "desk", "sequence", "3"));
-      client.receiveReply(PUBREC, 2);
-      runCounts.add(server.queryNode(node -> node.runs.size()));
-    }
-    assertThat(runCounts).containsExactly(2, 2);
-  }
-
-  @Test
-  void qos2ResendKeepsItsIdIfItsServerFailedAsTheNumberingBroke() throws IOException {
-    RawMqttClient first = connect(createConnect("a"));
+  void qos2ResendKeepsItsIdIfItsServerFailedAfterStoringIt() throws IOException {
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.send(createPublish("hold", 2, 1, false, "producer", "desk", "sequence", "1"));
     first.receiveReply(PUBREC, 1);
     // The message is stored, and the connection never learns of that.
@@ -115,7 +102,7 @@ class MqttResumptionTest {
     first.expectDisconnect(Disconnect.QUOTA_EXCEEDED, "budget_full");
     server.changeNode(node -> node.refusalAfterStoring = null);
 
-    RawMqttClient resumed = connect(createConnect("a"));
+    RawMqttClient resumed = connect(createEnabledConnect("a"));
     resumed.send(createPublish("release", 2, 2, true, "producer", "desk", "sequence", "3"));
     resumed.receiveReply(PUBREC, 2);
     resumed.send(createPublish("release", 2, 3, true, "producer", "desk", "sequence", "3"));
@@ -129,14 +116,14 @@ class MqttResumptionTest {
 
   @Test
   void stagedQos1MessageWaitsForTheReleaseOfItsPredecessorAfterAReconnect() throws IOException {
-    RawMqttClient first = connect(createConnect("a"));
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.subscribe("#", 2);
     server.deliver("hold");
     server.deliver(List.of(new Header("mqtt-qos", "1")), new byte[1], "release");
     first.receivePublish("hold");
     first.expectNoPacket();
 
-    RawMqttClient resumed = connect(createConnect("a"));
+    RawMqttClient resumed = connect(createEnabledConnect("a"));
     int packetId = resumed.receivePublish("hold").variableHeader().packetId();
     resumed.expectNoPacket();
     resumed.send(RawMqttClient.createReply(PUBREC, packetId));
@@ -147,7 +134,7 @@ class MqttResumptionTest {
   }
 
   @Test
-  void noLocalCoversTheNamedMessagesOfAnEarlierConnection() throws IOException {
+  void noLocalCoversTheMessagesOfAnEarlierConnection() throws IOException {
     MqttProperties properties = new MqttProperties();
     properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, 600));
     properties.add(new IntegerProperty(MqttProperties.RECEIVE_MAXIMUM, 1));
@@ -155,14 +142,24 @@ class MqttResumptionTest {
     first.subscribeNoLocal("#");
     server.deliver("first", "second");
     first.receivePublish("first");
-    first.send(createPublish("own", 1, 1, false, "producer", "desk", "sequence", "1", "after", ""));
+    first.send(createPublish("own", 1, 1, false, "producer", "desk", "sequence", "1"));
     first.receiveReply(PUBACK, 1);
     server.deliver("third");
 
-    RawMqttClient resumed = connect(createConnect("a"));
+    RawMqttClient resumed = connect(createEnabledConnect("a"));
     for (String topic : List.of("first", "second", "third")) {
       resumed.receivePublish(topic);
     }
+  }
+
+  @Test
+  void declaredLossEndsASessionThatGetsNoPropertyForIt() throws IOException {
+    RawMqttClient client = connect(createConnect("a"));
+    client.subscribe("#", 1);
+    server.changeNode(FakeNode::declareLost);
+    server.deliver("release");
+    client.expectDisconnect(Disconnect.IMPLEMENTATION_SPECIFIC_ERROR, "message_lost");
+    assertThat(new RawMqttClient(server).connect(createConnect("a")).isSessionPresent()).isFalse();
   }
 
   @Test
@@ -179,7 +176,9 @@ class MqttResumptionTest {
 
   private static long receiveCursor(RawMqttClient client, String topic) throws IOException {
     MqttProperties properties = client.receivePublish(topic).variableHeader().properties();
-    return Token.parse(getUserProperties(properties).get("cursor")).frontier().get(FakeNode.STREAM);
+    return Token.parse(getUserProperties(properties).get("meridel-cursor"))
+        .frontier()
+        .get(FakeNode.STREAM);
   }
 
   private RawMqttClient connect(MqttMessageBuilders.ConnectBuilder connect) throws IOException {

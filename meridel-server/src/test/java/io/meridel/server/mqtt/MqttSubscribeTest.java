@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createEnabledConnect;
 import static io.meridel.server.mqtt.RawMqttClient.createPublish;
 import static io.meridel.server.mqtt.RawMqttClient.createReply;
 import static io.meridel.server.mqtt.RawMqttClient.getUserProperties;
@@ -243,12 +244,13 @@ class MqttSubscribeTest {
   @Test
   void cursorResumesAfterItsMessageAndBecomesADependency() throws IOException {
     server.deliver("a/1", "a/2", "a/3");
-    RawMqttClient first = connect(createConnect("a", "from", "earliest"));
+    RawMqttClient first = connect(createEnabledConnect("a", "meridel-from", "earliest"));
     first.subscribe("a/#", 0);
     String cursor =
-        getUserProperties(first.receivePublish("a/1").variableHeader().properties()).get("cursor");
-    RawMqttClient second = connect(createConnect("b"));
-    second.subscribe("a/#", 0, "from", cursor);
+        getUserProperties(first.receivePublish("a/1").variableHeader().properties())
+            .get("meridel-cursor");
+    RawMqttClient second = connect(createEnabledConnect("b"));
+    second.subscribe("a/#", 0, "meridel-from", cursor);
     second.receivePublish("a/2");
     second.receivePublish("a/3");
     second.send(createPublish("b", 1, 1, false));
@@ -277,17 +279,23 @@ class MqttSubscribeTest {
 
   @Test
   void nativeHeadersCannotForgeServerPropertiesOrMalformAPacket() throws IOException {
-    RawMqttClient client = connect(createConnect("a"));
+    RawMqttClient client = connect(createEnabledConnect("a"));
     client.subscribe("#", 0);
     server.deliver(
         List.of(
-            new Header("cursor", "forged"),
+            new Header("meridel-cursor", "forged"),
             new Header("note", "a\0b"),
             new Header("mqtt-response-topic", "#")),
         new byte[1],
         "a\nb");
     assertThat(getUserProperties(client.receivePublish("a?b").variableHeader().properties()))
-        .containsOnlyKeys("id", "token", "cursor", "app-cursor", "note", "mqtt-response-topic")
+        .containsOnlyKeys(
+            "meridel-id",
+            "meridel-token",
+            "meridel-cursor",
+            "app-meridel-cursor",
+            "note",
+            "mqtt-response-topic")
         .containsEntry("note", "a?b");
   }
 
@@ -324,36 +332,38 @@ class MqttSubscribeTest {
 
   @Test
   void nextMessageReportsALostRange() throws IOException {
-    RawMqttClient client = connect(createConnect("a"));
+    RawMqttClient client = connect(createEnabledConnect("a"));
     client.subscribe("a/#", 0);
     server.changeNode(FakeNode::declareLost);
     server.deliver("a/1", "a/2");
 
     assertThat(getUserProperties(client.receivePublish("a/1").variableHeader().properties()))
-        .containsEntry("lost", "stream 7:1..1");
+        .containsEntry("meridel-lost", "stream 7:1..1");
     assertThat(getUserProperties(client.receivePublish("a/2").variableHeader().properties()))
-        .doesNotContainKey("lost");
+        .doesNotContainKey("meridel-lost");
   }
 
   @Test
   void lossIsReportedAgainUntilAnAcknowledgedMessageHasIt() throws IOException {
-    RawMqttClient first = connect(createConnect("a"));
+    RawMqttClient first = connect(createEnabledConnect("a"));
     first.subscribe("unreliable", 0);
-    first.subscribe("reliable", 1, "progress", "$meridel/cursor");
+    first.subscribe("reliable", 1, "meridel-progress", "true");
     server.changeNode(FakeNode::declareLost);
     server.deliver("unmatched");
     Map<String, String> properties;
     do {
       properties = receiveProperties(first, "$meridel/cursor");
-    } while (!properties.containsKey("lost"));
+    } while (!properties.containsKey("meridel-lost"));
     first.send(MqttMessage.DISCONNECT);
     server.waitUntil("the session is offline", () -> server.getUsage().subscriptionCount() == 0);
 
     server.deliver("unreliable", "reliable", "reliable");
-    RawMqttClient second = connect(createConnect("a"));
-    assertThat(receiveProperties(second, "unreliable")).containsEntry("lost", "stream 7:1..1");
-    assertThat(receiveProperties(second, "reliable")).containsEntry("lost", "stream 7:1..1");
-    assertThat(receiveProperties(second, "reliable")).doesNotContainKey("lost");
+    RawMqttClient second = connect(createEnabledConnect("a"));
+    assertThat(receiveProperties(second, "unreliable"))
+        .containsEntry("meridel-lost", "stream 7:1..1");
+    assertThat(receiveProperties(second, "reliable"))
+        .containsEntry("meridel-lost", "stream 7:1..1");
+    assertThat(receiveProperties(second, "reliable")).doesNotContainKey("meridel-lost");
   }
 
   private static Map<String, String> receiveProperties(RawMqttClient client, String topic)
@@ -366,11 +376,11 @@ class MqttSubscribeTest {
     server.deliver("hold");
     server.changeNode(FakeNode::trimAll);
     server.deliver("release");
-    RawMqttClient client = connect(createConnect("a"));
-    client.subscribe("#", 0, "from", "earliest");
+    RawMqttClient client = connect(createEnabledConnect("a"));
+    client.subscribe("#", 0, "meridel-from", "earliest");
 
     assertThat(getUserProperties(client.receivePublish("release").variableHeader().properties()))
-        .containsEntry("lost", "trimmed history");
+        .containsEntry("meridel-lost", "trimmed history");
   }
 
   @Test
@@ -409,8 +419,8 @@ class MqttSubscribeTest {
           assertThat(server.getUnsentMqttBytes()).isLessThan(3L * SessionFixture.BUFFER_BYTES / 2);
           return server.getUsage().connectionCount() < topics.length;
         });
-    RawMqttClient reading = connect(createConnect("reading"));
-    reading.subscribe("t/0", 0, "from", "earliest");
+    RawMqttClient reading = connect(createEnabledConnect("reading"));
+    reading.subscribe("t/0", 0, "meridel-from", "earliest");
     for (int count = 0; count < 100; count++) {
       reading.receivePublish("t/0");
     }

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Exchanges single MQTT packets over a blocking socket, with no automatic replies. */
 final class RawMqttClient {
@@ -53,6 +54,15 @@ final class RawMqttClient {
         .protocolVersion(MqttVersion.MQTT_5)
         .clientId(clientId)
         .properties(properties);
+  }
+
+  /** Like {@link #createConnect}, and enables {@link MeridelProperties}. */
+  static MqttMessageBuilders.ConnectBuilder createEnabledConnect(
+      String clientId, String... userProperties) {
+    return createConnect(
+        clientId,
+        Stream.concat(Stream.of(MeridelProperties.ENABLE, "true"), Stream.of(userProperties))
+            .toArray(String[]::new));
   }
 
   static MqttPublishMessage createPublish(

@@ -1,6 +1,7 @@
 package io.meridel.server.mqtt;
 
 import static io.meridel.server.mqtt.RawMqttClient.createConnect;
+import static io.meridel.server.mqtt.RawMqttClient.createEnabledConnect;
 import static io.meridel.server.mqtt.RawMqttClient.createPublish;
 import static io.meridel.server.mqtt.RawMqttClient.createReply;
 import static io.netty.handler.codec.mqtt.MqttMessageType.PUBACK;
@@ -46,7 +47,7 @@ class RetainedReplayTest {
     server.deliver("departure");
     // The session's reader has had its turn once a later one has the successor.
     RawMqttClient observer = new RawMqttClient(server);
-    observer.connect(createConnect("observer", "from", "earliest"));
+    observer.connect(createEnabledConnect("observer", "meridel-from", "earliest"));
     observer.subscribe("departure", 0);
     observer.receivePublish("departure");
 

@@ -113,7 +113,7 @@ class RetainedResendTest {
   void receiptsExpireOnlyWhileTheClientKeepsSending() {
     RetainedReceipts receipts = new RetainedReceipts(_ -> false, 0);
     for (int packetId = 1; packetId <= 1000; packetId++) {
-      InboundRun.Packet packet = new InboundRun.Packet(packetId, 1, false, true, false);
+      InboundRun.Packet packet = new InboundRun.Packet(packetId, 1, false, true);
       MessageId id = new MessageId(new ProducerId(1, 2), packetId);
       receipts.recordRun(
           Frontier.EMPTY,

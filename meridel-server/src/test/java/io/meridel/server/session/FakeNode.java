@@ -17,9 +17,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
-import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.message.BatchAssembler;
@@ -62,9 +60,6 @@ public final class FakeNode {
   public boolean held;
 
   public List<FirstCopy> firstCopies = List.of();
-
-  /** What each publisher has stated when it was opened. */
-  public final List<UnknownPast> unknownPasts = new ArrayList<>();
 
   public final List<Frontier> previousOutcomeTokens = new ArrayList<>();
 
@@ -160,17 +155,10 @@ public final class FakeNode {
                   }
                   case "captureFrontier", "findServingFrontier", "getDelivered" ->
                       Frontier.of(STREAM, lastSequence);
-                  case "hasDeliveredRuns", "hasDeferredBacklog" -> false;
+                  case "hasDeliveredRun", "hasDeferredBacklog" -> false;
                   case "isServing" -> true;
                   case "getBatchingFactor" -> 1.0;
-                  case "findLastSequence" ->
-                      runs.stream()
-                          .map(StoredRun::run)
-                          .filter(
-                              run -> run.producer().high() == ((ProducerId) arguments[0]).high())
-                          .mapToLong(ProducerRun::getLastSequence)
-                          .max()
-                          .orElse(0);
+
                   case "getSessions" -> sessionEnvironment.sessions;
                   case "openPublisher" ->
                       new FakePublisher(
@@ -253,28 +241,13 @@ public final class FakeNode {
     FakePublisher(ProducerId producer, Listener outcomes) {
       this.producer = producer;
       this.outcomes = outcomes;
-      unknownPasts.add(outcomes.getUnknownPast());
+
       previousOutcomeTokens.add(outcomes.getPreviousOutcomeToken());
     }
 
     @Override
     public void publish(long firstSequence, int count, Frontier token, SharedBuffer block) {
-      publishAs(producer, firstSequence, count, token, block);
-    }
 
-    @Override
-    public void publishNamed(
-        List<ProducerRun> messages, SendHistory history, Frontier token, SharedBuffer block) {
-      publishAs(
-          messages.getFirst().producer(),
-          messages.getFirst().firstSequence(),
-          messages.size(),
-          token,
-          block);
-    }
-
-    private void publishAs(
-        ProducerId id, long firstSequence, int count, Frontier token, SharedBuffer block) {
       if (refused) {
         return;
       }
@@ -287,7 +260,7 @@ public final class FakeNode {
       block.retain();
       pausedWrites.add(
           () -> {
-            long first = append(new ProducerRun(id, firstSequence, count), token, block);
+            long first = append(new ProducerRun(producer, firstSequence, count), token, block);
             block.release();
             if (refusalAfterStoring != null) {
               outcomes.onRefused(firstSequence, refusalAfterStoring);
@@ -295,7 +268,7 @@ public final class FakeNode {
             }
             outcomes.onStored(
                 new Stored(
-                    List.of(new ProducerRun(id, firstSequence, count)),
+                    new ProducerRun(producer, firstSequence, count),
                     STREAM,
                     first,
                     token,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
@@ -49,6 +50,27 @@ class NativeProtocolTest {
     }
     assertThat(client.socket().getInputStream().available()).isPositive();
     assertThat(client.receive(ServerFrame.PublishWaiting.class).windowBytes()).isZero();
+  }
+
+  @Test
+  void namedProducerGetsAnErrorThatNamesTheUpgrade() throws IOException {
+    RawClient client = RawClient.connect(server, "");
+    client.send(new ClientFrame.GetLastSequence(1, ProducerId.hashName("yard")));
+    client.expectFailure(1, ErrorCode.UNSUPPORTED_VERSION, "setOutbox");
+    client.send(
+        new ClientFrame.PublishNamed(
+            1,
+            1,
+            1,
+            0,
+            Frontier.EMPTY,
+            ((ClientFrame.Publish) createPublish(1, 1, "a", 1)).block()));
+    client.expectFailure(0, ErrorCode.UNSUPPORTED_VERSION, "--outbox");
+
+    sendFirst(new ClientFrame.Hello(1, 0, new ProducerId(1, 1), "", ""))
+        .expectFailure(0, ErrorCode.UNSUPPORTED_VERSION, "upgrade the client");
+    sendFirst(new ClientFrame.Hello(ClientProtocol.VERSION, 0, NamedIds.END_KEY, "", ""))
+        .expectFailure(0, ErrorCode.INVALID_REQUEST, "reserved");
   }
 
   @Test

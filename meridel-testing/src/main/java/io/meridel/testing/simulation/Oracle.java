@@ -54,7 +54,7 @@ final class Oracle {
         sequence++) {
       List<String> syncedOn = new ArrayList<>(2);
       for (String name : stored.storedOn()) {
-        if (hasSynced(name, stored.runs().getFirst().producer().getNumberingKey(), sequence)) {
+        if (hasSynced(name, stored.run().producer(), sequence)) {
           syncedOn.add(name);
         }
       }

@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.core.Publisher;
 import io.meridel.core.node.FrontierAnswers;
+import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -154,8 +155,8 @@ final class PublishSession implements Publisher.Listener {
   }
 
   @Override
-  public UnknownPast getUnknownPast() {
-    return unknownPast;
+  public PreviousServers getPreviousServers() {
+    return unknownPast.servers();
   }
 
   @Override

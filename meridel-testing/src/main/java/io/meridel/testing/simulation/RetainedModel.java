@@ -1,10 +1,8 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.stream.Stripes;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
@@ -27,27 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class RetainedModel {
   /** {@code context} is null for a copy that replaces nothing. */
   private record Copy(
-      MessageId id,
-      long stream,
-      long sequence,
-      boolean deletion,
-      boolean afterGap,
-      List<MessageId> impliedGapStarts,
-      @Nullable Frontier context,
-      Frontier batchPast) {
+      MessageId id, long stream, long sequence, boolean deletion, @Nullable Frontier context) {
+
     boolean replaces(Copy other) {
       if (context == null) {
         return false;
       }
-      return other.id.producer().getNumberingKey().equals(id.producer().getNumberingKey())
+      return other.id.producer().equals(id.producer())
           ? other.id.sequence() < id.sequence()
-              && (!NamedIds.isNamed(id.producer()) || afterGap || other.isIn(batchPast))
-          : other.isIn(context)
-              || impliedGapStarts.stream()
-                  .anyMatch(
-                      start ->
-                          start.producer().equals(other.id.producer().getNumberingKey())
-                              && other.id.sequence() < start.sequence());
+          : other.isIn(context);
     }
 
     boolean isIn(Frontier clock) {
@@ -56,18 +42,12 @@ final class RetainedModel {
   }
 
   private final VectorClocks clocks = new VectorClocks();
-  private final Map<Long, MessageId> gapStartsByStream = new HashMap<>();
+
   private final Map<String, List<Copy>> copiesBySubject = new HashMap<>();
 
   void addBatch(Batch batch) {
     BatchHeader header = batch.header();
-    Frontier past = clocks.addBatch(header);
-    if (header.firstSequence() == 1 && Stripes.hasSingleProducer(header)) {
-      ProducerRun first = header.runs().getFirst();
-      gapStartsByStream.put(
-          header.stream(),
-          new MessageId(first.producer().getNumberingKey(), first.firstSequence()));
-    }
+    clocks.addBatch(header);
     if (!header.hasRetained()) {
       return;
     }
@@ -78,13 +58,7 @@ final class RetainedModel {
       int firstIndex =
           header.runs().stream().limit(context.runIndex()).mapToInt(ProducerRun::count).sum();
       Frontier clock = computeClock(trailer.frontiers().get(context.frontierIndex()));
-      List<MessageId> impliedGapStarts =
-          gapStartsByStream.entrySet().stream()
-              .filter(
-                  entry ->
-                      header.sideStream() && context.isGapless() && clock.get(entry.getKey()) > 0)
-              .map(Map.Entry::getValue)
-              .toList();
+
       for (int offset = 0; offset < run.count(); offset++) {
         reader.advanceTo(firstIndex + offset);
         long sequence = header.firstSequence() + reader.getIndex();
@@ -97,10 +71,7 @@ final class RetainedModel {
                       header.stream(),
                       sequence,
                       reader.getPayloadLength() == 0,
-                      header.sideStream() && !context.isGapless(),
-                      impliedGapStarts,
-                      run.firstSequence() + offset > context.producerMark() ? clock : null,
-                      past.advance(header.stream(), sequence)));
+                      run.firstSequence() + offset > context.producerMark() ? clock : null));
         }
       }
     }

@@ -144,6 +144,16 @@ public final class SimulatedClient {
     restartWithToken(repeatedCount, Frontier.EMPTY);
   }
 
+  /**
+   * Restarts in the same way, with the token of the last outcome. Like an MQTT client, it does not
+   * state that this covers its previous message, so a held message needs a side stream of its own.
+   */
+  public void restartWithUndeclaredToken() {
+    restartWithToken(
+        0,
+        answeredSequence == 0 ? Frontier.EMPTY : outbox.get((int) answeredSequence - 1).getToken());
+  }
+
   /** Restarts in the same way, and includes {@code token} before it publishes the outbox. */
   void restartWithToken(int repeatedCount, Frontier token) {
     for (SentMessage message :

@@ -210,13 +210,13 @@ final class SimulatedRelay {
   private static void answerQuery(
       ServerProcess process, PreviousServers previous, Consumer<@Nullable Frontier> reply) {
     Node node = process.getNode();
-    Frontier frontier = node.findCurrentFrontier(List.of());
+    Frontier frontier = node.findCurrentFrontier();
     if (frontier == null
         || previous.isEmpty()
         || previous.ids().contains(process.getServer().getInfo().computeId())) {
       reply.accept(frontier);
     } else {
-      node.captureFrontierAfter(previous, List.of(), () -> {}, reply);
+      node.captureFrontierAfter(previous, () -> {}, reply);
     }
   }
 

@@ -4,17 +4,27 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.Message;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.testing.mqtt.SessionClient;
+import io.meridel.wire.NamedIds;
+import io.meridel.wire.message.Header;
+import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,12 +39,32 @@ class NamedProducerFixtureTest {
           "site2", List.of("site2-1", "site2-2"),
           "site3", List.of("site3-1", "site3-2"));
 
+  /** What the digests of the fixture take at least, in the files of marks of one server. */
+  private static final long DIGEST_BYTES = 1000L * NamedIds.DIGEST_BYTES;
+
   @TempDir Path directory;
 
   @Test
   void serversConvergeOnTheMessagesAndValuesOfTheEarlierRelease() throws IOException {
     DataDirectoryFixture.extract(
         DataDirectoryFixture.DIRECTORY.resolve("named/0.3.0.zip"), directory);
+    assertThat(sumMarkBytes("site1-1")).isGreaterThan(DIGEST_BYTES);
+    try (InProcessCluster cluster = startCluster()) {
+      checkServers(cluster);
+      waitUntil(
+          "the digests are dropped",
+          () ->
+              cluster.configsByServer.keySet().stream()
+                  .allMatch(server -> sumMarkBytes(server) < DIGEST_BYTES));
+      checkServers(cluster);
+      long valueBytes = computeMaxValueBytes(cluster);
+      waitUntil(
+          "the tombstones are dropped",
+          () ->
+              readDistinctStatus(cluster, "/retained/bytes").stream()
+                  .allMatch(bytes -> bytes <= valueBytes));
+      assertThat(readDistinctStatus(cluster, "/deliveredCount")).hasSize(1);
+    }
     try (InProcessCluster cluster = startCluster()) {
       checkServers(cluster);
       checkMqttSessions(cluster);
@@ -44,6 +74,40 @@ class NamedProducerFixtureTest {
   private InProcessCluster startCluster() throws IOException {
     return new InProcessCluster(
         Files.readString(directory.resolve("cluster-name.txt")), SERVERS_BY_SITE, directory);
+  }
+
+  /** Returns a bound on the size of the state that leaves no space for a tombstone. */
+  private static long computeMaxValueBytes(InProcessCluster cluster) throws IOException {
+    int headersBytes = Header.encodeAll(List.of(RetainedBlocks.MARKER)).length;
+    try (MeridelClient client = cluster.connect("site1-1")) {
+      return client.getRetainedState("#").messages().stream()
+          .mapToLong(
+              value ->
+                  RetainedMessage.computeBytes(
+                          value.getSubject(), headersBytes, value.getPayload().length)
+                      + 2L * Long.BYTES * value.getToken().frontier().size())
+          .sum();
+    }
+  }
+
+  private long sumMarkBytes(String server) {
+    return Stream.of(
+            directory.resolve(server).toFile().listFiles((_, name) -> name.endsWith(".marks")))
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  private static Set<Long> readDistinctStatus(InProcessCluster cluster, String pointer) {
+    Set<Long> values = new HashSet<>();
+    for (String server : cluster.configsByServer.keySet()) {
+      try (MeridelClient client = cluster.connect(server)) {
+        values.add(
+            new ObjectMapper().readTree(client.getStatus().join()).requiredAt(pointer).asLong());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return values;
   }
 
   private void checkServers(InProcessCluster cluster) throws IOException {

@@ -116,8 +116,8 @@ class DifficultClientTest {
 
   private void checkQuietCursor() throws IOException {
     try (StockClients clients = new StockClients(cluster)) {
-      Program quiet = startSubscriber(clients, "quiet", "progress", "$meridel/cursor", "> %t %P");
-      Program busy = startSubscriber(clients, "busy", "from", "latest", "> %P");
+      Program quiet = startSubscriber(clients, "quiet", "meridel-progress", "true", "> %t %P");
+      Program busy = startSubscriber(clients, "busy", "meridel-from", "latest", "> %P");
       clients.startMosquittoPub("site1-1", "5", 1, "busy", "before").waitForSuccess();
       busy.waitForLines(">", 1);
       Token published = parseLastCursor(busy);
@@ -127,7 +127,8 @@ class DifficultClientTest {
           () -> parseLastCursor(quiet).frontier().covers(published.frontier()));
 
       Program resumed =
-          startSubscriber(clients, "busy", "from", parseLastCursor(quiet).toString(), "> %p");
+          startSubscriber(
+              clients, "busy", "meridel-from", parseLastCursor(quiet).toString(), "> %p");
       clients.startMosquittoPub("site1-1", "5", 1, "busy", "after").waitForSuccess();
       resumed.waitForLines(">", 1);
       assertThat(resumed.listLines(">")).containsExactly("> after");
@@ -141,7 +142,21 @@ class DifficultClientTest {
   private static Program startSubscriber(
       StockClients clients, String topic, String key, String value, String format)
       throws IOException {
-    Object[] options = {"-d", "-F", format, "-D", "subscribe", "user-property", key, value};
+    Object[] options = {
+      "-d",
+      "-F",
+      format,
+      "-D",
+      "connect",
+      "user-property",
+      "meridel-enable",
+      "true",
+      "-D",
+      "subscribe",
+      "user-property",
+      key,
+      value
+    };
     Program subscriber = clients.startMosquitto("mosquitto_sub", "site1-1", "5", 1, topic, options);
     subscriber.waitForLines("Subscribed", 1);
     return subscriber;

@@ -505,13 +505,12 @@ class QosOrderTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "namefix-3", message = "values after the resends")
-  void unnumberedResendDoesNotUndoANamedQos2Message() throws IOException {
+  void resendDoesNotUndoAQos2MessageWithTheAppsOwnNumber() throws IOException {
     for (boolean duplicate : List.of(false, true)) {
       MqttProperties properties = new MqttProperties();
       properties.add(new MqttProperties.UserProperty("producer", "desk"));
       properties.add(new MqttProperties.UserProperty("sequence", "1"));
-      properties.add(new MqttProperties.UserProperty("after", ""));
+
       try (Socket socket = connectMqtt5("site1-1", "desk")) {
         sendMqtt5(
             socket,

@@ -51,7 +51,7 @@ class RetainedMessageTest {
     clients = new StockClients(cluster);
     try (StockClients _ = clients) {
       checkSameValueAfterSplit(cluster);
-      checkNamedProducer();
+      checkOwnNumbers();
       checkQos2Retransmission(cluster);
       checkSubscriptionsDuringUpdates();
       checkResumedSession(MqttQos.AT_LEAST_ONCE);
@@ -83,7 +83,7 @@ class RetainedMessageTest {
     }
   }
 
-  private void checkNamedProducer() throws IOException {
+  private void checkOwnNumbers() throws IOException {
     publishWithMosquitto("site1-1", "named", "unnamed");
     Mqtt5AsyncClient client = connectSession("site1-1", "named", true).client;
     for (String sequence : List.of("1", "2")) {

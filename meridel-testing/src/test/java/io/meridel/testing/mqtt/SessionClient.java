@@ -19,6 +19,7 @@ import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
+import io.netty.handler.codec.mqtt.MqttPubReplyMessageVariableHeader;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
@@ -30,8 +31,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** One MQTT 5 connection of a persistent session at QoS 1. It acknowledges only on request. */
+/** One MQTT 5 connection at QoS 1, with Meridel's properties. It acknowledges only on request. */
 public final class SessionClient implements AutoCloseable {
   public final MqttConnAckVariableHeader connectAck;
 
@@ -53,6 +56,7 @@ public final class SessionClient implements AutoCloseable {
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     MqttProperties properties = new MqttProperties();
     properties.add(new IntegerProperty(MqttProperties.SESSION_EXPIRY_INTERVAL, expirySeconds));
+    properties.add(new MqttProperties.UserProperty("meridel-enable", "true"));
     MqttMessage connect =
         MqttMessageBuilders.connect()
             .protocolVersion(MqttVersion.MQTT_5)
@@ -84,7 +88,7 @@ public final class SessionClient implements AutoCloseable {
   /** Subscribes to {@code track} with No Local, from the earliest message. */
   void subscribeNoLocal() throws IOException {
     MqttProperties properties = new MqttProperties();
-    properties.add(new MqttProperties.UserProperty("from", "earliest"));
+    properties.add(new MqttProperties.UserProperty("meridel-from", "earliest"));
     MqttSubscriptionOption option =
         new MqttSubscriptionOption(
             MqttQoS.AT_LEAST_ONCE,
@@ -133,8 +137,17 @@ public final class SessionClient implements AutoCloseable {
     receiveUntil(MqttMessageType.PUBREC);
   }
 
-  void expectPuback() throws IOException {
-    receiveUntil(MqttMessageType.PUBACK);
+  /** Returns the user properties of the PUBACK that must be the next packet. */
+  Map<String, String> expectPuback() throws IOException {
+    return getUserProperties(
+        ((MqttPubReplyMessageVariableHeader) receiveUntil(MqttMessageType.PUBACK).variableHeader())
+            .properties());
+  }
+
+  static Map<String, String> getUserProperties(MqttProperties properties) {
+    return properties.getProperties(MqttProperties.USER_PROPERTY).stream()
+        .map(property -> (MqttProperties.StringPair) property.value())
+        .collect(Collectors.toMap(pair -> pair.key, pair -> pair.value));
   }
 
   /** Returns the Reason String of the DISCONNECT that must be the next packet. */

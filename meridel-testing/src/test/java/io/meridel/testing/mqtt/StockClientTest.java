@@ -87,9 +87,10 @@ class StockClientTest {
       Program subscriber = clients.startMosquittoSub("site2-2", "5", 1, "track/1");
       cluster.changeNetwork(network -> network.cut("site1", "site2"));
       Map<String, String> hold = publishAfter(clients, "site1-1", "hold", "");
-      assertThat(publishAfter(clients, "site2-1", "release", hold.get("token")))
-          .containsEntry("held", "true");
-      assertThat(publishAfter(clients, "site2-1", "unrelated", "")).containsEntry("held", "false");
+      assertThat(publishAfter(clients, "site2-1", "release", hold.get("meridel-token")))
+          .containsEntry("meridel-held", "true");
+      assertThat(publishAfter(clients, "site2-1", "unrelated", ""))
+          .containsEntry("meridel-held", "false");
       subscriber.waitForLines(">", 1);
       cluster.changeNetwork(NetworkFaults::healAll);
       subscriber.waitForLines(">", 3);
@@ -106,21 +107,21 @@ class StockClientTest {
     Path stateFile = directory.resolve("board.json");
     try (StockClients clients = new StockClients(cluster)) {
       Program board = clients.startCrewApp(servers, "board", "--state", stateFile);
-      assignDriver(clients, servers, 1);
+      assignDriver(clients, directory, servers, 1);
       board.waitForLines("train", 1);
       Program invalid =
           clients.startCrewApp(
-              servers, "assign", "--desk", "north", "--sequence", 0, "train", "driver");
-      invalid.waitForLines("refused: user property \"sequence\"", 1);
-      invalid.process().destroy();
+              servers, "assign", "--record", directory.resolve("1.json"), "other", "driver");
+      assertThat(invalid.waitForExit()).isNotZero();
+      assertThat(invalid.lines()).anyMatch(line -> line.contains("another assignment"));
       cluster.killServers("site1-1");
-      assignDriver(clients, servers, 1);
-      assignDriver(clients, servers, 2);
+      assignDriver(clients, directory, servers, 1);
+      assignDriver(clients, directory, servers, 2);
       board.waitForLines("train", 2);
       board.process().destroyForcibly().onExit().join();
       assertThat(board.listLines("train")).containsExactly("train1 driver1", "train2 driver2");
-      assignDriver(clients, servers.reversed(), 2);
-      assignDriver(clients, servers.reversed(), 3);
+      assignDriver(clients, directory, servers.reversed(), 2);
+      assignDriver(clients, directory, servers.reversed(), 3);
       assertThat(
               clients
                   .startCrewApp(servers.reversed(), "board", "--state", stateFile, "--count", 3)
@@ -183,17 +184,15 @@ class StockClientTest {
             refused -> assertThat(refused.reason()).isEqualTo("budget_full"));
   }
 
-  private static void assignDriver(StockClients clients, List<String> servers, int sequence)
-      throws IOException {
+  private static void assignDriver(
+      StockClients clients, Path directory, List<String> servers, int sequence) throws IOException {
     assertThat(
             clients
                 .startCrewApp(
                     servers,
                     "assign",
-                    "--desk",
-                    "north",
-                    "--sequence",
-                    sequence,
+                    "--record",
+                    directory.resolve(sequence + ".json"),
                     "train" + sequence,
                     "driver" + sequence)
                 .waitForSuccess())
@@ -232,7 +231,12 @@ class StockClientTest {
       StockClients clients, String server, String payload, String token) {
     Mqtt5BlockingClient client =
         clients.createHiveMqBuilder(server).useMqttVersion5().buildBlocking();
-    client.connect();
+    client
+        .connectWith()
+        .userProperties()
+        .add("meridel-enable", "true")
+        .applyUserProperties()
+        .send();
     Mqtt5Qos1Result result =
         (Mqtt5Qos1Result)
             client
@@ -240,7 +244,7 @@ class StockClientTest {
                 .topic("track/1")
                 .qos(MqttQos.AT_LEAST_ONCE)
                 .payload(payload.getBytes(UTF_8))
-                .userProperties(Mqtt5UserProperties.builder().add("after", token).build())
+                .userProperties(Mqtt5UserProperties.builder().add("meridel-after", token).build())
                 .send();
     client.disconnect();
     return result.getPubAck().getUserProperties().asList().stream()

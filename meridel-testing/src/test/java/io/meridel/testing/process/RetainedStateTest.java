@@ -64,12 +64,8 @@ class RetainedStateTest {
         createValue("tracks/7", "new"));
     assertThat(readValues(north, "tracks/#")).containsExactly("new");
 
-    assertThat(resendValue(cluster, ClientProtocol.VERSION, "tracks/7", "resent"))
-        .isInstanceOf(ServerFrame.Stored.class);
+    assertThat(resendValue(cluster, "tracks/7", "resent")).isInstanceOf(ServerFrame.Stored.class);
     assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent");
-    assertThat(resendValue(cluster, 1, "tracks/7", "version 1"))
-        .isInstanceOf(ServerFrame.Stored.class);
-    assertThat(readValues(north, "tracks/#")).containsExactly("new", "resent", "version 1");
 
     // Each subject is written once, so the state and the live messages must add up to all of them.
     List<List<String>> subscribers = new ArrayList<>();
@@ -114,7 +110,7 @@ class RetainedStateTest {
     publishStored(client, createValue("big/0", padding));
 
     // A resend with an empty token adds to the values of other producers.
-    assertThat(resendValue(cluster, 1, "big/3", padding))
+    assertThat(resendValue(cluster, "big/3", padding))
         .isEqualTo(new ServerFrame.Refused(1, 1, RefusalReason.RETAINED_QUOTA));
 
     publishStored(client, OutgoingMessage.createDeletion("big/1"));
@@ -148,18 +144,16 @@ class RetainedStateTest {
    * Sends the frames of a resend whose first transmission had the empty token. Protocol {@code
    * version} 1 does not mark it.
    */
-  private static ServerFrame resendValue(
-      LocalCluster cluster, int version, String subject, String text) throws IOException {
+  private static ServerFrame resendValue(LocalCluster cluster, String subject, String text)
+      throws IOException {
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add(subject, List.of(RetainedBlocks.MARKER), text.getBytes(UTF_8));
     try (Socket socket =
         BadInputTest.connect(Address.parse(cluster.describeServer("site1-1").client()))) {
       BadInputTest.send(
-          socket, new ClientFrame.Hello(version, 0, new ProducerId(3, 4L * version), "", ""));
+          socket, new ClientFrame.Hello(ClientProtocol.VERSION, 0, new ProducerId(3, 4), "", ""));
       assertThat(BadInputTest.receive(socket)).isInstanceOf(ServerFrame.Welcome.class);
-      if (version > 1) {
-        BadInputTest.send(socket, new ClientFrame.ResendRetained(1, Frontier.EMPTY));
-      }
+      BadInputTest.send(socket, new ClientFrame.ResendRetained(1, Frontier.EMPTY));
       BadInputTest.send(socket, new ClientFrame.Publish(1, 1, 1, Frontier.EMPTY, block.build()));
       ServerFrame reply = BadInputTest.receive(socket);
       while (reply instanceof ServerFrame.PublishWaiting) {

@@ -127,7 +127,7 @@ class DelayBoundScenarioTest {
     SimulatedClient producer = scenario.simulation.addClient(scenario.getServer("site1-1"));
     SentMessage message = scenario.publishAndWait(producer);
     for (int move = 1; move <= 40; move++) {
-      producer.restartWithoutToken(0);
+      producer.restartWithUndeclaredToken();
       producer.moveTo(scenario.simulation.getSite(1 + move % 2).getFirst());
       message = scenario.publishAndWait(producer);
     }

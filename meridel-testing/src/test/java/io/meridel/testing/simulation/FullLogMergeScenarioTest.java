@@ -37,8 +37,8 @@ class FullLogMergeScenarioTest {
       SimulatedClient client = simulation.addClient(servers.get(index % 2));
       client.publish();
       scenario.runFor(20 * MILLISECOND);
-      // Without the token of its previous message, a producer needs a side stream of its own.
-      client.restartWithoutToken(0);
+
+      client.restartWithUndeclaredToken();
       client.moveTo(servers.get(1 - index % 2));
     }
     List<SimulatedClient> clients = simulation.getClients();
@@ -157,7 +157,7 @@ class FullLogMergeScenarioTest {
     Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
     SimulatedClient client = scenario.simulation.addClient(scenario.getServer("site1-1"));
     scenario.publishAndWait(client);
-    client.restartWithoutToken(0);
+    client.restartWithUndeclaredToken();
     client.moveTo(scenario.getServer("site2-1"));
     scenario.runFor(2 * SECOND);
 

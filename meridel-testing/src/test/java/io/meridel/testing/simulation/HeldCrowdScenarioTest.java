@@ -23,7 +23,7 @@ class HeldCrowdScenarioTest {
     PASSED_TOKENS,
     /** Each has failed over from the next site, with the token of its previous message. */
     FAILOVER,
-    /** Each has restarted at another site with no token, and so needs a side stream of its own. */
+    /** Each has reconnected at another site as over MQTT, and so needs a side stream of its own. */
     RESTART
   }
 
@@ -256,7 +256,7 @@ class HeldCrowdScenarioTest {
               if (cause == Cause.PASSED_TOKENS) {
                 producer.observe(message, message.getToken());
               } else if (cause == Cause.RESTART) {
-                producer.restartWithoutToken(0);
+                producer.restartWithUndeclaredToken();
               }
               producer.moveTo(server);
               return producer.publish();

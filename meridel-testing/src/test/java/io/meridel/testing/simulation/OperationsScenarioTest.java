@@ -14,8 +14,10 @@ import io.meridel.core.admin.LossDeclaration;
 import io.meridel.core.admin.Operation;
 import io.meridel.core.admin.RosterChange;
 import io.meridel.core.log.Log;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.core.stream.Stripes;
 import io.meridel.testing.ExpectedFailure;
+import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
@@ -455,7 +457,7 @@ class OperationsScenarioTest {
     scenario.getServer("site1-3").destroy();
     scenario.runFor(2 * SECOND);
     List<Object> outcomes = new ArrayList<>();
-    publishRaw(server, 5, outcomes);
+    holdBehindGap(simulation, server, outcomes);
     simulation.waitUntil(
         "the message is held",
         5 * SECOND,
@@ -470,7 +472,7 @@ class OperationsScenarioTest {
     assertThat(SimulatedCommand.declareLost(simulation, server, waitingFor).await().message())
         .contains(":1..4 lost");
     scenario.runFor(SECOND);
-    publishRaw(server, 1, outcomes);
+    publishRaw(server, 1, Frontier.EMPTY, outcomes);
     scenario.runFor(SECOND);
     assertThat(outcomes.getLast()).isEqualTo(RefusalReason.SEQUENCE_GAP);
     assertThat(
@@ -495,7 +497,7 @@ class OperationsScenarioTest {
             Stripes.hasSingleProducer(
                 log.readHeader(log.findBatch(first.stream, first.streamSequence))))
         .isFalse();
-    publishRaw(server, 5, new ArrayList<>());
+    holdBehindGap(simulation, server, new ArrayList<>());
     scenario.runFor(3 * SECOND);
     String waitingFor =
         server.getStatus().held().stream()
@@ -523,7 +525,7 @@ class OperationsScenarioTest {
     SimulatedServer wiped = simulation.getServer("site1-3");
     wiped.kill();
     simulation.runFor(2 * SECOND);
-    publishRaw(server, 5, new ArrayList<>());
+    holdBehindGap(simulation, server, new ArrayList<>());
     simulation.runFor(2 * SECOND);
     wiped.start();
     simulation.runFor(2 * SECOND);
@@ -667,8 +669,34 @@ class OperationsScenarioTest {
         .count();
   }
 
+  /** Holds number 5 of a new producer for a token, and then lets the cluster reach that token. */
+  private static void holdBehindGap(
+      Simulation simulation, SimulatedServer server, List<Object> outcomes) {
+    Frontier first = publishNoOp(simulation, server);
+    Frontier next =
+        publishNoOp(simulation, server).subtract(first).map((_, sequence) -> sequence + 1);
+    publishRaw(server, 5, next, outcomes);
+    simulation.waitUntil("the message is held", 5 * SECOND, () -> !outcomes.isEmpty());
+    publishNoOp(simulation, server);
+  }
+
+  private static Frontier publishNoOp(Simulation simulation, SimulatedServer server) {
+    List<Frontier> tokens = new ArrayList<>();
+    Objects.requireNonNull(server.getProcess())
+        .execute(
+            () ->
+                ((ProtocolNode) server.getNode())
+                    .getParts()
+                    .publishing
+                    .publishControl(new ControlRecord.NoOp(), tokens::add));
+    simulation.waitUntil("the record is stored", 5 * SECOND, () -> !tokens.isEmpty());
+    simulation.runFor(SECOND / 10);
+    return tokens.getFirst();
+  }
+
   /** Publishes one message of a producer that has sent no other, and records the outcome. */
-  private static void publishRaw(SimulatedServer server, long sequence, List<Object> outcomes) {
+  private static void publishRaw(
+      SimulatedServer server, long sequence, Frontier token, List<Object> outcomes) {
     Publisher.Listener listener =
         new Publisher.Listener() {
           @Override
@@ -696,6 +724,6 @@ class OperationsScenarioTest {
                 server
                     .getNode()
                     .openPublisher(ProducerId.hashName("outbox"), listener)
-                    .publish(sequence, 1, Frontier.EMPTY, block));
+                    .publish(sequence, 1, token, block));
   }
 }

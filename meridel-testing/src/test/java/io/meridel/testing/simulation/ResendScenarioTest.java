@@ -12,7 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -717,10 +718,12 @@ class ResendScenarioTest {
     SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
     SimulatedClient holder = addClient("site2-1");
     holder.observe(cause, cause.getToken());
-    sendRetained(holder, false);
+    SentMessage hold = sendRetained(holder, false);
     waitForOutcomes(holder);
+    SimulatedClient releaser = addClient("site2-1");
+    releaser.observe(hold, hold.getToken());
 
-    assertThat(publishRelease(addClient("site2-1")).isHeld()).isTrue();
+    assertThat(publishRelease(releaser).isHeld()).isTrue();
     heal.run();
     assertThat(finish()).isEmpty();
   }
@@ -805,29 +808,35 @@ class ResendScenarioTest {
     assertThat(finish()).isEmpty();
   }
 
+  /** A client that has not been given the token of a held value has not seen that value. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void releaseRemovesAHeldHoldAndOtherSubjectsDoNotWait(boolean restarts) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void messageReplacesAHeldValueOnlyWithItsToken(boolean deletion, boolean hasToken) {
     Runnable heal = splitSites();
     SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
     SimulatedClient holder = addClient("site2-1");
     holder.observe(cause, cause.getToken());
-    assertThat(publishHold(holder).isHeld()).isTrue();
-    if (restarts) {
-      south.getFirst().losePower();
-      south.getFirst().start();
+    SentMessage hold = publishHold(holder);
+    SimulatedClient client = addClient("site2-1");
+    if (hasToken) {
+      client.observe(hold, hold.getToken());
     }
-    assertThat(publishRelease(addClient("site2-1")).isHeld()).isTrue();
-    SimulatedClient other = addClient("site2-1");
-    SentMessage unrelated = sendRetained(other, "track/8", false);
-    scenario.waitForDelivery(unrelated, south, SECOND);
+
+    SentMessage message = sendRetained(client, deletion);
+    waitForOutcomes(client);
     heal.run();
-    assertThat(finish()).isEqualTo(Map.of("track/8", List.of(unrelated)));
+
+    assertThat(hold.isHeld()).isTrue();
+    assertThat(message.isHeld()).isEqualTo(hasToken);
+    assertThat(finish().getOrDefault(TRACK, List.of()))
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(hasToken ? null : hold, deletion ? null : message)
+                .filter(Objects::nonNull)
+                .toList());
   }
 
   /** The hold is never acknowledged, since its second copy does not arrive. */
   @Test
-  @ExpectedFailure(bug = "simulation-3", message = "the deletion is delivered")
   void deletionDoesNotWaitForAValueThatOnlyADestroyedServerHad() {
     Runnable heal = splitSites();
     SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
@@ -865,38 +874,6 @@ class ResendScenarioTest {
   }
 
   @Test
-  void valueDoesNotWaitForAHeldValueOfItsSubject() {
-    publishValueBesideHeldValue();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "retained-8", message = "the values after the heal")
-  void valueReplacesAHeldValueOfItsSubject() {
-    SentMessage value = publishValueBesideHeldValue();
-    assertThat(finish().get(TRACK)).as("the values after the heal").containsExactly(value);
-  }
-
-  @Test
-  void heldValuesOfOneSubjectDoNotAccumulateInTheHeap() {
-    splitSites();
-    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
-    SimulatedClient visitor = addClient("site2-1");
-    visitor.observe(cause, cause.getToken());
-    scenario.simulation.getSettings().messageDecorator = message -> message.retainedSubject = TRACK;
-    List<Long> heapBytes = new ArrayList<>();
-    for (int round = 0; round < 2; round++) {
-      IntStream.range(0, 20).forEach(_ -> visitor.publish(1000, 0));
-      waitForOutcomes(visitor);
-      heapBytes.add(
-          HeapEstimator.estimateBytes(south.getFirst().getNode()).entrySet().stream()
-              .filter(entry -> entry.getKey().matches("(?i).*subject.*"))
-              .mapToLong(Map.Entry::getValue)
-              .sum());
-    }
-    assertThat(heapBytes.getLast()).isPositive().isEqualTo(heapBytes.getFirst());
-  }
-
-  @Test
   void deletionInAWholeViewDoesNotWaitForAValueWhoseCauseDoesNotExist() {
     SimulatedClient orphan = addClient("site1-1");
     orphan.includeToken(Frontier.of(77, 1));
@@ -905,7 +882,6 @@ class ResendScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "orderfix-3", message = "the deletion is delivered after the heal")
   void deletionInASplitOutlastsAValueWhoseCauseDoesNotExist() {
     Runnable heal = splitSites();
     SimulatedClient orphan = addClient("site1-1");
@@ -920,47 +896,16 @@ class ResendScenarioTest {
   }
 
   @Test
-  void deletionDoesNotWaitForManyHeldValuesOfOtherSubjects() {
-    splitSites();
-    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
-    SimulatedClient visitor = addClient("site2-1");
-    visitor.observe(cause, cause.getToken());
-    scenario.simulation.getSettings().messageDecorator =
-        message -> message.retainedSubject = "train/" + message.counter;
-    IntStream.range(0, 66).forEach(_ -> visitor.publish(1000, 0));
-    waitForOutcomes(visitor);
-    SimulatedClient local = addClient("site2-1");
-    publishHold(local);
-    assertThat(publishRelease(local).isHeld()).isFalse();
-    SimulatedClient releaser = addClient("site2-1");
-    SentMessage release = sendRetained(releaser, "train/66000", true);
-    waitForOutcomes(releaser);
-    assertThat(release.isHeld()).isTrue();
-  }
-
-  private SentMessage publishValueBesideHeldValue() {
-    Runnable heal = splitSites();
-    SentMessage cause = scenario.publishAndWait(addClient("site1-1"));
-    SimulatedClient visitor = addClient("site2-1");
-    visitor.observe(cause, cause.getToken());
-    assertThat(publishHold(visitor).isHeld()).isTrue();
-    SentMessage value = publishHold(addClient("site2-1"));
-    scenario.waitForDelivery(value, south, SECOND);
-    heal.run();
-    return value;
-  }
-
-  @Test
   void outboxGetsNoTokenFromAServerThatIsCatchingUp() {
     SimulatedServer server = north.getFirst();
     server.kill();
     publishHold(addClient("site1-2"));
     server.start();
-    assertThat(server.getNode().findCurrentFrontier(List.of())).isNull();
+    assertThat(server.getNode().findCurrentFrontier()).isNull();
     scenario.simulation.waitUntil(
         "the server gives a token",
         10 * SECOND,
-        () -> server.getNode().findCurrentFrontier(List.of()) != null);
+        () -> server.getNode().findCurrentFrontier() != null);
   }
 
   @Test

@@ -10,10 +10,8 @@ import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageBlockBuilder;
-import io.meridel.wire.message.MessageDigests;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +29,7 @@ class ResendTokenScenarioTest {
   private final Simulation simulation = scenario.simulation;
   private final SimulatedServer north = scenario.getServer("site1-1");
   private final SimulatedServer south = scenario.getServer("site2-1");
-  private boolean named = true;
+
   private Frontier previousOutcomeToken = Frontier.EMPTY;
 
   private static final class TokenCollector implements Publisher.Listener {
@@ -59,10 +57,8 @@ class ResendTokenScenarioTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void runHasTheTokensOfFirstCopiesInSeveralBatches(boolean usesName) {
-    named = usesName;
+  @Test
+  void runHasTheTokensOfFirstCopiesInSeveralBatches() {
     List<Frontier> expected = new ArrayList<>(publishRun(north, 1, 3, Frontier.EMPTY));
     expected.addAll(publishRun(south, 4, 2, expected.getLast()));
     Frontier release = publishRelease(north, expected.getLast());
@@ -107,7 +103,7 @@ class ResendTokenScenarioTest {
 
   @Test
   void overlappingResendsEachFindTheirFirstCopies() {
-    named = false;
+
     List<Frontier> expected = new ArrayList<>();
     for (int sequence = 1; sequence <= 4; sequence++) {
       expected.addAll(publishRun(north, sequence, 1, Frontier.EMPTY));
@@ -127,7 +123,7 @@ class ResendTokenScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void outcomeFollowsThePreviousOneIfTheirFirstCopiesAreConcurrent(int runLength) {
-    named = false;
+
     Runnable heal = splitSites();
     publishRun(north, 1, 2, Frontier.EMPTY);
     Frontier southCopy = publishRun(south, 1, 1, Frontier.EMPTY).getFirst();
@@ -162,7 +158,7 @@ class ResendTokenScenarioTest {
     assertResentReleaseFollows(previousOutcomeToken);
   }
 
-  /** A new MQTT connection and a new process of a named producer declare no previous outcome. */
+  /** A new MQTT connection declares no previous outcome. */
   @Test
   @ExpectedFailure(bug = "trace-2", message = "the order of the two outcomes")
   void outcomeFollowsAnUndeclaredResendOfAnEarlierSession() {
@@ -274,15 +270,7 @@ class ResendTokenScenarioTest {
               for (long index = 0; index < runCount; index++) {
                 long runStart = firstSequence + index * runLength;
                 SharedBuffer block = createBlock(runStart, runLength);
-                if (named) {
-                  publisher.publishNamed(
-                      MessageDigests.computeRuns(producer, runStart, block),
-                      SendHistory.SENT,
-                      token,
-                      block);
-                } else {
-                  publisher.publish(runStart, runLength, token, block);
-                }
+                publisher.publish(runStart, runLength, token, block);
               }
             });
     return collector;

@@ -3,14 +3,11 @@ package io.meridel.wire.client;
 import io.meridel.wire.Codec;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.NamedIds;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.SendHistory;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
 import io.meridel.wire.UnknownPast;
-import io.meridel.wire.message.RetainedBlocks;
 import java.util.List;
 
 /**
@@ -90,16 +87,12 @@ public sealed interface ClientFrame {
    * Asks for the {@link ServerFrame.SessionFrontier} that a client joins into the tokens of its
    * runs before their first transmission. A session has one such query at a time.
    *
-   * @param subjectHashes {@link RetainedBlocks#hashSubject} of the runs' retained messages
+   * @param subjectHashes ignored since release 0.4.0
    * @param previousServers the other servers at which the app published those runs
    */
   @Tag(62)
   record GetFrontier(long session, List<Long> subjectHashes, PreviousServers previousServers)
-      implements ClientFrame {
-    public GetFrontier {
-      checkSubjectHashes(subjectHashes);
-    }
-  }
+      implements ClientFrame {}
 
   /**
    * Asks for the same frontier outside a session. {@link ServerFrame.CurrentFrontier} follows.
@@ -108,11 +101,7 @@ public sealed interface ClientFrame {
    */
   @Tag(63)
   record GetCurrentFrontier(long id, List<Long> subjectHashes, PreviousServers firstServer)
-      implements ClientFrame {
-    public GetCurrentFrontier {
-      checkSubjectHashes(subjectHashes);
-    }
-  }
+      implements ClientFrame {}
 
   /**
    * States that the retained messages of the next run of {@code session} replace only the values
@@ -125,35 +114,13 @@ public sealed interface ClientFrame {
   @Tag(61)
   record ResendRetained(long session, Frontier firstToken) implements ClientFrame {}
 
-  /**
-   * A run of a named producer, whose messages are duplicates only if their content is the same too.
-   * The rules of {@link Publish} apply, and {@link ServerFrame.NamedStored} answers it. At most
-   * {@link NamedIds#MIN_RETAINED_DIGESTS} messages lack an outcome.
-   *
-   * <p>A refusal for a reused number concerns some message of the run, and the earlier ones may be
-   * resends. The client learns which by sending them as runs of one message.
-   */
+  /** A run of a named producer, from a client of release 0.2.0 or 0.3.0. It ends the connection. */
   @Tag(40)
   record PublishNamed(
-      long session,
-      long firstSequence,
-      int count,
-      SendHistory history,
-      Frontier token,
-      SharedBuffer block)
-      implements ClientFrame {
-    public PublishNamed {
-      checkRun(session, firstSequence, count);
-      if (count > NamedIds.MAX_RUN_MESSAGES) {
-        throw new IllegalArgumentException(
-            "count " + count + " of a named run exceeds " + NamedIds.MAX_RUN_MESSAGES);
-      }
-    }
-  }
+      long session, long firstSequence, int count, int history, Frontier token, SharedBuffer block)
+      implements ClientFrame {}
 
-  /**
-   * Asks for the {@link ServerFrame.LastSequence} of {@code name}, before its binding to the user.
-   */
+  /** A request of the same clients, which fails. */
   @Tag(41)
   record GetLastSequence(long id, ProducerId name) implements ClientFrame {}
 
@@ -303,15 +270,6 @@ public sealed interface ClientFrame {
    */
   @Tag(30)
   record JoinStripe(String key) implements ClientFrame {}
-
-  private static void checkSubjectHashes(List<Long> subjectHashes) {
-    if (subjectHashes.size() > ClientProtocol.MAX_QUERY_SUBJECTS) {
-      throw new IllegalArgumentException(
-          subjectHashes.size()
-              + " subjects in a frontier query exceed the limit of "
-              + ClientProtocol.MAX_QUERY_SUBJECTS);
-    }
-  }
 
   private static void checkRun(long session, long firstSequence, int count) {
     if (session < 1

@@ -11,8 +11,8 @@ import io.meridel.wire.message.MessageLimits;
 public final class ClientProtocol {
   public static final int VERSION = 3;
 
-  /** The oldest version that a server accepts. */
-  public static final int MIN_VERSION = 1;
+  /** The oldest version that a server accepts. Version 1 does not tell a named producer apart. */
+  public static final int MIN_VERSION = 2;
 
   /**
    * The bound on the entries of a token or cursor: 1,024 held streams from each of 16 components.

@@ -7,7 +7,6 @@ import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -91,10 +90,6 @@ public sealed interface ServerFrame {
   @Tag(5)
   record Refused(long session, long firstSequence, RefusalReason reason) implements ServerFrame {}
 
-  /** The outcome of a named run. {@code messages} has a run for each message, with its id. */
-  @Tag(40)
-  record NamedStored(List<ProducerRun> messages, Stored stored) implements ServerFrame {}
-
   /**
    * Precedes the outcome of a resent run. The app gets the tokens of {@code copy} for those
    * messages, and the outcome's own position still orders the producer's next run.
@@ -112,8 +107,7 @@ public sealed interface ServerFrame {
   record PublishWaiting(int windowBytes) implements ServerFrame {}
 
   /**
-   * What the server had delivered after it received {@link ClientFrame.GetFrontier}, and the
-   * acknowledged values that the query's retained messages replace.
+   * What the server had delivered after it received {@link ClientFrame.GetFrontier}.
    *
    * @param complete whether the server is ready and in the roster, and {@code frontier} also
    *     follows the query's previous servers. Otherwise the session must name those in its {@link
@@ -126,10 +120,6 @@ public sealed interface ServerFrame {
   /** Answers {@link ClientFrame.GetCurrentFrontier} in the same way. */
   @Tag(63)
   record CurrentFrontier(long id, Frontier frontier) implements ServerFrame, Reply {}
-
-  /** The highest number of a named producer that the server's component has delivered, or 0. */
-  @Tag(41)
-  record LastSequence(long id, long sequence) implements ServerFrame, Reply {}
 
   /**
    * Precedes the other replies to a durable subscription. From version 3 on.

@@ -58,7 +58,7 @@ public final class BatchAssembler implements AutoCloseable {
     int indexBytes = sumLengths(indexes);
     EncodedSection payloads = encodePayloads(parsedBlocks, header.hasRetained());
     if (header.hasRetained()) {
-      payloads.parts.add(RetainedBlocks.encodeTrailer(blocks, header.runs()));
+      payloads.parts.add(RetainedBlocks.encodeTrailer(blocks));
     }
 
     int bodyOffset = Batch.PREFIX_BYTES + encodedHeader.length;

@@ -3,7 +3,6 @@ package io.meridel.wire.message;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.ProducerRun;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -41,23 +40,17 @@ public final class RetainedBlocks {
    *     number, so these copies of them replace nothing
    * @param resent whether the client fixed {@code predecessors} for all copies. The server adds
    *     nothing to them, since its frontier can cover successors of another copy of the run.
-   * @param gapless whether the run's dependencies cover all earlier messages of its producer
    */
   public record Context(
-      Frontier predecessors,
-      Frontier clientPredecessors,
-      long producerMark,
-      boolean resent,
-      boolean gapless) {
-    public static final Context EMPTY =
-        new Context(Frontier.EMPTY, Frontier.EMPTY, 0, false, false);
+      Frontier predecessors, Frontier clientPredecessors, long producerMark, boolean resent) {
+    public static final Context EMPTY = new Context(Frontier.EMPTY, Frontier.EMPTY, 0, false);
 
     public static Context createForResend(Frontier firstToken) {
       return createForResend(firstToken, Frontier.EMPTY);
     }
 
     public static Context createForResend(Frontier firstToken, Frontier clientToken) {
-      return new Context(firstToken, clientToken, 0, true, false);
+      return new Context(firstToken, clientToken, 0, true);
     }
   }
 
@@ -67,8 +60,9 @@ public final class RetainedBlocks {
   /**
    * The context of the run at {@code runIndex} of the header.
    *
-   * @param flaggedMark {@link Context#producerMark}, with bit 62 set if the run is gapless, and bit
-   *     61 if {@link Context#clientPredecessors} is the frontier after {@code frontierIndex}
+   * @param flaggedMark {@link Context#producerMark}, with bit 62 set by release 0.3.0 if the run
+   *     follows no gap, and bit 61 if {@link Context#clientPredecessors} is the frontier after
+   *     {@code frontierIndex}
    */
   public record Run(int runIndex, int frontierIndex, long flaggedMark) {
     public long producerMark() {
@@ -121,29 +115,9 @@ public final class RetainedBlocks {
     return toValueHash(Ids.hashName(subject)) | (deletion ? 1 : 0);
   }
 
-  public static boolean isDeletion(long subjectHash) {
-    return (subjectHash & 1) != 0;
-  }
-
   /** Returns the hash of the values that a message with {@code subjectHash} can replace. */
   public static long toValueHash(long subjectHash) {
     return subjectHash & ~1L;
-  }
-
-  /** Returns {@link #hashSubject} of each retained message of a valid block or envelope. */
-  public static List<Long> hashRetainedSubjects(SharedBuffer block) {
-    return hashRetainedSubjects(MessageBlock.parse(unwrapBlock(block)));
-  }
-
-  public static List<Long> hashRetainedSubjects(MessageBlock messages) {
-    List<Long> hashes = new ArrayList<>();
-    MessageReader reader = messages.createReader();
-    while (reader.advance()) {
-      if (reader.isRetained()) {
-        hashes.add(hashSubject(reader.getSubject(), reader.getPayloadLength() == 0));
-      }
-    }
-    return hashes;
   }
 
   static SharedBuffer unwrapBlock(SharedBuffer block) {
@@ -154,30 +128,17 @@ public final class RetainedBlocks {
     return block.slice(offset, block.size() - offset);
   }
 
-  private static int countMessages(SharedBuffer block) {
-    MessageReader reader = MessageBlock.parse(unwrapBlock(block)).createReader();
-    int messageCount = 0;
-    while (reader.advance()) {
-      messageCount++;
-    }
-    return messageCount;
-  }
-
   private static int getContextLength(SharedBuffer envelope) {
     return envelope.getView().getInt(0) - ENVELOPE_TAG;
   }
 
-  /** The block of a named producer has several of the {@code headerRuns}, with one context. */
-  static ByteBuffer encodeTrailer(List<SharedBuffer> blocks, List<ProducerRun> headerRuns) {
+  /** Each of {@code blocks} is one run of the header. */
+  static ByteBuffer encodeTrailer(List<SharedBuffer> blocks) {
     List<Frontier> frontiers = new ArrayList<>();
     Map<List<Frontier>, Integer> frontierIndexes = new HashMap<>();
     List<Run> runs = new ArrayList<>();
-    int runIndex = 0;
-    for (SharedBuffer block : blocks) {
-      int firstRunIndex = runIndex;
-      for (int remainingCount = countMessages(block); remainingCount > 0; runIndex++) {
-        remainingCount -= headerRuns.get(runIndex).count();
-      }
+    for (int runIndex = 0; runIndex < blocks.size(); runIndex++) {
+      SharedBuffer block = blocks.get(runIndex);
       if (isEnvelope(block)) {
         Context context = decodeContext(block);
         boolean hasClientPredecessors = !context.clientPredecessors().isEmpty();
@@ -189,15 +150,11 @@ public final class RetainedBlocks {
         if (frontierIndex == frontiers.size()) {
           frontiers.addAll(own);
         }
-        for (int index = firstRunIndex; index < runIndex; index++) {
-          runs.add(
-              new Run(
-                  index,
-                  frontierIndex,
-                  context.producerMark()
-                      | (context.gapless() ? GAPLESS_FLAG : 0)
-                      | (hasClientPredecessors ? CLIENT_FLAG : 0)));
-        }
+        runs.add(
+            new Run(
+                runIndex,
+                frontierIndex,
+                context.producerMark() | (hasClientPredecessors ? CLIENT_FLAG : 0)));
       }
     }
     byte[] encoded = TRAILER_CODEC.encode(new Trailer(frontiers, runs));

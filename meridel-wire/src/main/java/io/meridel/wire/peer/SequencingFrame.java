@@ -22,7 +22,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       long epoch,
       long index,
       Frontier dependencies,
-      List<ProducerRun> runs,
+      ProducerRun run,
       List<ControlRecord> controlRecords,
       SharedBuffer block)
       implements SequencingFrame {
@@ -63,7 +63,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       Frontier dependencies,
       Frontier missing,
       boolean producerGap,
-      List<ProducerRun> runs,
+      ProducerRun run,
       SharedBuffer block)
       implements SequencingFrame {
     @Override
