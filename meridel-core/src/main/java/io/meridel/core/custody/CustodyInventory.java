@@ -153,14 +153,18 @@ final class CustodyInventory implements Custody.Listener {
   /** Adds the newly synced batches in this server's custody. */
   void scanSynced() {
     changes.drain(this::queueSynced);
-    for (int count = 0; count < MAX_LOOKUPS_PER_TICK && !unscannedRanges.isEmpty(); count++) {
+    for (int count = 0; count < MAX_LOOKUPS_PER_TICK && !unscannedRanges.isEmpty(); ) {
       StreamRange range = unscannedRanges.getFirst();
-      BatchLocation location = log.findBatch(range.stream(), range.lastSequence());
       // The scan descends, since an adopted baseline leaves a gap below the new batches.
-      unscannedRanges.remove(location == null ? range : location.getRange());
-      if (location != null && custody.isCustodian(location)) {
-        add(location.getRange(), false);
+      long sequence = range.lastSequence();
+      for (; sequence >= range.firstSequence() && count < MAX_LOOKUPS_PER_TICK; count++) {
+        BatchLocation location = log.findBatch(range.stream(), sequence);
+        sequence = (location == null ? range.firstSequence() : location.firstSequence()) - 1;
+        if (location != null && custody.isCustodian(location)) {
+          add(location.getRange(), false);
+        }
       }
+      unscannedRanges.remove(new StreamRange(range.stream(), sequence + 1, range.lastSequence()));
     }
   }
 

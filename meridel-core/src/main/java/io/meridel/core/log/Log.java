@@ -117,7 +117,7 @@ public interface Log extends StreamArchive {
    */
   long raiseProducerMark(long high, long low, long sequence);
 
-  /** Loads the marks of {@code runs} into the processor's cache, with the misses overlapping. */
+  /** Loads the marks of {@code runs} into the processor's cache. */
   void prefetchProducerMarks(ProducerRuns runs);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */

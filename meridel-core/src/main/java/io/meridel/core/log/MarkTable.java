@@ -10,42 +10,42 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The producer marks: one array in memory, with linear probing and a bitmap of the changed slots,
- * over the runs on disk. Raising a mark that is in memory takes one probe and allocates nothing.
+ * The producer marks: a dense array in memory, with a hash index and a bitmap of the changed
+ * entries, over the runs on disk. Raising a mark that is in memory allocates nothing. Producers
+ * that appear together stay adjacent, so a batch touches few cache lines.
  *
  * <p>Invariant: a mark that the runs of the newest checkpoint lack is in memory.
  */
 final class MarkTable {
   private static final int HIGH = 0;
   private static final int LOW = 1;
-
-  /** A slot has one more than the mark, and an empty slot 0. */
   private static final int MARK = 2;
-
   private static final int FIELD_COUNT = 3;
-  private static final int MIN_SLOT_COUNT = 8;
+  private static final int MIN_CAPACITY = 8;
+  private static final int SLOTS_PER_ENTRY = 4;
+  private static final int MAX_PREFETCHED_RUNS = 512;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final RunTable<ProducerId, Long> runs;
   private final long hashSeed;
   private final int cachedMarkCount;
+  private final int[] prefetchedSlots = new int[MAX_PREFETCHED_RUNS];
 
-  /** Copies of the changed slots, for each checkpoint in progress. */
+  /** Copies of the changed entries, for each checkpoint in progress. */
   private final Deque<long[]> captures = new ArrayDeque<>();
 
-  /** Slots of the last checkpoint. Their producers are active, so an eviction keeps them. */
-  private long[] recentSlots = new long[0];
+  /** Entries of the last checkpoint. Their producers are active, so an eviction keeps them. */
+  private long[] recentEntries = new long[0];
 
-  private long[] slots = new long[MIN_SLOT_COUNT * FIELD_COUNT];
-  private int slotCount = MIN_SLOT_COUNT;
-  private BitSet dirtySlots = new BitSet();
+  private long[] entries = new long[0];
+
+  /** One more than the index of an entry, or 0, with linear probing. */
+  private int[] slots = new int[1];
+
+  private BitSet dirtyEntries = new BitSet();
   private int size;
   private int dirtyCount;
   private long capturedCount;
-
-  /** Keeps the compiler from removing the loads of a prefetch. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedSum;
 
   /**
    * Clients choose their ids, so {@code hashSeed} must be a value that they cannot predict. At most
@@ -59,29 +59,39 @@ final class MarkTable {
 
   /** Raises a mark to at least {@code sequence}, and returns the previous one. */
   long raiseMark(long high, long low, long sequence) {
-    int slot = findSlot(slots, slotCount, high, low);
-    if (slots[slot * FIELD_COUNT + MARK] == 0) {
-      slot = loadMark(high, low);
+    int index = slots[findSlot(high, low)] - 1;
+    if (index < 0) {
+      index = loadMark(high, low);
     }
-    long previous = slots[slot * FIELD_COUNT + MARK] - 1;
+    long previous = entries[index * FIELD_COUNT + MARK];
     if (sequence > previous) {
-      slots[slot * FIELD_COUNT + MARK] = sequence + 1;
-      if (!dirtySlots.get(slot)) {
-        dirtySlots.set(slot);
+      entries[index * FIELD_COUNT + MARK] = sequence;
+      if (!dirtyEntries.get(index)) {
+        dirtyEntries.set(index);
         dirtyCount++;
       }
     }
     return previous;
   }
 
-  /** No branch depends on these loads, so the processor runs several at a time. */
+  /**
+   * Loads the slots of {@code producerRuns}, and then their entries. No branch depends on these
+   * loads, so their cache misses overlap, which those of successive lookups do not.
+   */
   void prefetchMarks(ProducerRuns producerRuns) {
-    long sum = 0;
-    for (ProducerRuns.Cursor run = producerRuns.createCursor(); run.advance(); ) {
-      int offset = FIELD_COUNT * hashId(slotCount, run.getProducerHigh(), run.getProducerLow());
-      sum += slots[offset + HIGH] + slots[offset + MARK];
+    int count = 0;
+    ProducerRuns.Cursor run = producerRuns.createCursor();
+    while (count < prefetchedSlots.length && size > 0 && run.advance()) {
+      prefetchedSlots[count++] = hashId(run.getProducerHigh(), run.getProducerLow());
     }
-    prefetchedSum = sum;
+    for (int index = 0; index < count; index++) {
+      prefetchedSlots[index] = Math.max(0, slots[prefetchedSlots[index]] - 1) * FIELD_COUNT;
+    }
+    for (int index = 0; index < count; index++) {
+      int offset = prefetchedSlots[index];
+      // The store keeps the compiler from removing the loads.
+      prefetchedSlots[index] = (int) (entries[offset + HIGH] + entries[offset + MARK]);
+    }
   }
 
   int getDirtyCount() {
@@ -95,107 +105,112 @@ final class MarkTable {
 
   /** Copies the changed marks for a checkpoint, whose thread sorts and encodes them. */
   RunTable<ProducerId, Long>.Capture capture() {
-    long[] changed = new long[dirtyCount * FIELD_COUNT];
-    for (int slot = dirtySlots.nextSetBit(0), offset = 0;
-        slot >= 0;
-        slot = dirtySlots.nextSetBit(slot + 1), offset += FIELD_COUNT) {
-      System.arraycopy(slots, slot * FIELD_COUNT, changed, offset, FIELD_COUNT);
-    }
     int count = dirtyCount;
+    long[] changed = copyEntries(dirtyEntries, count);
     captures.add(changed);
     capturedCount += count;
-    dirtySlots.clear();
+    dirtyEntries.clear();
     dirtyCount = 0;
     return runs.capture(
-        () -> IntStream.range(0, count).mapToObj(slot -> createEntry(changed, slot)),
+        () -> IntStream.range(0, count).mapToObj(index -> createEntry(changed, index)),
         this::finishCapture);
   }
 
   private void finishCapture() {
     long[] written = captures.remove();
     capturedCount -= written.length / FIELD_COUNT;
-    recentSlots = Arrays.copyOf(written, Math.min(written.length, cachedMarkCount * FIELD_COUNT));
+    int maxLength = cachedMarkCount * FIELD_COUNT;
+    recentEntries = written.length <= maxLength ? written : Arrays.copyOf(written, maxLength);
     evictIfFull();
   }
 
-  /** Returns the slot of a producer that was not in memory. */
+  /** Adds the entry of a producer that was not in memory, and returns its index. */
   private int loadMark(long high, long low) {
     long mark = runs.readValue(new ProducerId(high, low));
     evictIfFull();
-    if (2 * (size + 1) > slotCount) {
-      BitSet usedSlots = new BitSet(slotCount);
-      IntStream.range(0, slotCount)
-          .filter(slot -> slots[slot * FIELD_COUNT + MARK] != 0)
-          .forEach(usedSlots::set);
-      rebuild(usedSlots);
+    if (size * FIELD_COUNT == entries.length) {
+      entries = Arrays.copyOf(entries, computeCapacity(size) * FIELD_COUNT);
+      rebuildSlots();
     }
-    int slot = findSlot(slots, slotCount, high, low);
-    slots[slot * FIELD_COUNT + HIGH] = high;
-    slots[slot * FIELD_COUNT + LOW] = low;
-    slots[slot * FIELD_COUNT + MARK] = mark + 1;
-    size++;
-    return slot;
+    entries[size * FIELD_COUNT + HIGH] = high;
+    entries[size * FIELD_COUNT + LOW] = low;
+    entries[size * FIELD_COUNT + MARK] = mark;
+    slots[findSlot(high, low)] = size + 1;
+    return size++;
   }
 
   private void evictIfFull() {
     if (size - countUnwrittenMarks() <= 2L * cachedMarkCount) {
       return;
     }
-    BitSet keptSlots = (BitSet) dirtySlots.clone();
-    captures.forEach(copies -> selectSlots(copies, keptSlots));
-    selectSlots(recentSlots, keptSlots);
-    rebuild(keptSlots);
+    BitSet kept = (BitSet) dirtyEntries.clone();
+    captures.forEach(copies -> selectEntries(copies, kept));
+    selectEntries(recentEntries, kept);
+    BitSet keptDirty = new BitSet();
+    size = 0;
+    kept.stream().forEach(index -> keptDirty.set(size++, dirtyEntries.get(index)));
+    dirtyEntries = keptDirty;
+    entries = copyEntries(kept, computeCapacity(size));
+    rebuildSlots();
   }
 
-  /** Sets the bits of the slots of the producers in {@code copies} that are in memory. */
-  private void selectSlots(long[] copies, BitSet selectedSlots) {
+  /** Sets the bits of the producers in {@code copies} that are in memory. */
+  private void selectEntries(long[] copies, BitSet selected) {
     for (int offset = 0; offset < copies.length; offset += FIELD_COUNT) {
-      int slot = findSlot(slots, slotCount, copies[offset + HIGH], copies[offset + LOW]);
-      if (slots[slot * FIELD_COUNT + MARK] != 0) {
-        selectedSlots.set(slot);
+      int index = slots[findSlot(copies[offset + HIGH], copies[offset + LOW])] - 1;
+      if (index >= 0) {
+        selected.set(index);
       }
     }
   }
 
-  /** Moves {@code keptSlots} to a new array, of which they fill a quarter. */
-  private void rebuild(BitSet keptSlots) {
-    size = keptSlots.cardinality();
-    int newSlotCount = Math.max(MIN_SLOT_COUNT, 4 * size);
-    long[] newSlots = new long[Math.multiplyExact(newSlotCount, FIELD_COUNT)];
-    BitSet newDirtySlots = new BitSet(newSlotCount);
-    for (int slot = keptSlots.nextSetBit(0); slot >= 0; slot = keptSlots.nextSetBit(slot + 1)) {
-      int offset = slot * FIELD_COUNT;
-      int newSlot = findSlot(newSlots, newSlotCount, slots[offset + HIGH], slots[offset + LOW]);
-      System.arraycopy(slots, offset, newSlots, newSlot * FIELD_COUNT, FIELD_COUNT);
-      newDirtySlots.set(newSlot, dirtySlots.get(slot));
+  private long[] copyEntries(BitSet selected, int capacity) {
+    long[] copies = new long[capacity * FIELD_COUNT];
+    int offset = 0;
+    for (int start = selected.nextSetBit(0), end; start >= 0; start = selected.nextSetBit(end)) {
+      end = selected.nextClearBit(start);
+      System.arraycopy(entries, start * FIELD_COUNT, copies, offset, (end - start) * FIELD_COUNT);
+      offset += (end - start) * FIELD_COUNT;
     }
-    slots = newSlots;
-    slotCount = newSlotCount;
-    dirtySlots = newDirtySlots;
+    return copies;
+  }
+
+  private void rebuildSlots() {
+    slots = new int[entries.length / FIELD_COUNT * SLOTS_PER_ENTRY];
+    for (int index = 0; index < size; index++) {
+      int offset = index * FIELD_COUNT;
+      slots[findSlot(entries[offset + HIGH], entries[offset + LOW])] = index + 1;
+    }
   }
 
   /** Returns the producer's slot, or the empty slot that it would take. */
-  private int findSlot(long[] table, int tableSlotCount, long high, long low) {
-    int slot = hashId(tableSlotCount, high, low);
-    while (table[slot * FIELD_COUNT + MARK] != 0
-        && (table[slot * FIELD_COUNT + HIGH] != high || table[slot * FIELD_COUNT + LOW] != low)) {
-      slot = slot + 1 == tableSlotCount ? 0 : slot + 1;
+  private int findSlot(long high, long low) {
+    int slot = hashId(high, low);
+    while (true) {
+      int offset = (slots[slot] - 1) * FIELD_COUNT;
+      if (offset < 0 || (entries[offset + HIGH] == high && entries[offset + LOW] == low)) {
+        return slot;
+      }
+      slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
-    return slot;
   }
 
-  private int hashId(int tableSlotCount, long high, long low) {
+  private int hashId(long high, long low) {
     long hash = mixBits(mixBits(high ^ hashSeed) ^ low) * GOLDEN_RATIO;
-    return (int) Math.unsignedMultiplyHigh(hash, tableSlotCount);
+    return (int) Math.unsignedMultiplyHigh(hash, slots.length);
+  }
+
+  private static int computeCapacity(int entryCount) {
+    return Math.max(MIN_CAPACITY, 2 * entryCount);
   }
 
   private static long mixBits(long value) {
     return (value * GOLDEN_RATIO) ^ Math.unsignedMultiplyHigh(value, GOLDEN_RATIO);
   }
 
-  private static Map.Entry<ProducerId, Long> createEntry(long[] table, int slot) {
-    int offset = slot * FIELD_COUNT;
+  private static Map.Entry<ProducerId, Long> createEntry(long[] table, int index) {
+    int offset = index * FIELD_COUNT;
     return Map.entry(
-        new ProducerId(table[offset + HIGH], table[offset + LOW]), table[offset + MARK] - 1);
+        new ProducerId(table[offset + HIGH], table[offset + LOW]), table[offset + MARK]);
   }
 }

@@ -279,6 +279,12 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
             : Math.clamp(loaded, Math.min(from, goal), Math.max(from, goal));
     StreamRange range =
         new StreamRange(account.stream.getId(), Math.min(from, to) + 1, Math.max(from, to));
+    if (kind == Kind.ACKNOWLEDGED
+        && Math.min(from, goal) >= account.counted.get(Kind.DELIVERY_APPENDED)) {
+      // A batch that is not delivered is held, whether or not it is acknowledged.
+      account.counted = account.counted.with(kind, targetSequence);
+      return true;
+    }
     visitCount++;
     if (loaded == null && log.prefetchLocations(range, () -> finishLoad(account, kind, to))) {
       account.loadingKinds.add(kind);
@@ -306,6 +312,10 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     if (!before.covers(Kind.DELIVERY_APPENDED, location)
         && after.covers(Kind.DELIVERY_APPENDED, location)) {
       deliveredBatchBytes += location.getRecordBytes();
+    }
+    if (keepRule.findNeed(location, before) == keepRule.findNeed(location, after)
+        && before.isReadable(location) == after.isReadable(location)) {
+      return;
     }
     SegmentUsage segment = findCountedSegment(location);
     if (segment != null) {
