@@ -31,9 +31,18 @@ public record NodeConfig(
    * @param defaultBudget whether the log's budget is computed, since the cluster file has none
    * @param fileSystemBytes gives the present size of the log's file system
    * @param outdatedFile whether an earlier disk knew servers that the cluster file lacks
+   * @param backlogMemoryBytes the limit on the backlog that is requested and not yet in the log
    */
-  public record Host(boolean defaultBudget, LongSupplier fileSystemBytes, boolean outdatedFile) {
+  public record Host(
+      boolean defaultBudget,
+      LongSupplier fileSystemBytes,
+      boolean outdatedFile,
+      long backlogMemoryBytes) {
     public static final Host DEFAULT = new Host(false, () -> Long.MAX_VALUE, false);
+
+    public Host(boolean defaultBudget, LongSupplier fileSystemBytes, boolean outdatedFile) {
+      this(defaultBudget, fileSystemBytes, outdatedFile, 64 << 20);
+    }
   }
 
   public NodeConfig(

@@ -36,9 +36,9 @@ public enum Rule {
   ABANDONMENT_IS_FINAL,
   /** A stability report counts only if its authors have delivered the same roster. */
   REPORT_NEEDS_SAME_ROSTER,
-  /** A wide-area link goes first to the stream whose backlog is least ahead of the others. */
+  /** The backlog of the streams is requested and sent in the order of its delivery. */
   STREAMS_ADVANCE_TOGETHER,
-  /** A gateway tries to fetch backlog through another site that is far ahead. */
+  /** Backlog also comes from other sites than the stream's that are ahead. */
   BACKLOG_AVOIDS_NARROW_LINK,
   /** The grant of a member that is ejected or an outlier in its site does not count. */
   STRAGGLER_LEAVES_VIEW,

@@ -10,14 +10,26 @@ public final class DelayEstimator {
   private static final long WINDOW = 30 * SECOND;
 
   private long previousSample = Long.MAX_VALUE;
+  private long latestSample = Long.MAX_VALUE;
+  private long intervalStart;
   private long delay;
   private long minDelay = Long.MAX_VALUE;
   private long nextMinDelay = Long.MAX_VALUE;
   private long windowStart;
 
   public void record(long sample, long now) {
-    delay = Math.min(sample, previousSample);
-    previousSample = sample;
+    record(sample, now, 0);
+  }
+
+  /** The samples of each {@code intervalMicros} count as one, which is the lowest of them. */
+  void record(long sample, long now, long intervalMicros) {
+    if (now - intervalStart >= intervalMicros) {
+      intervalStart = now;
+      previousSample = latestSample;
+      latestSample = sample;
+    }
+    latestSample = Math.min(latestSample, sample);
+    delay = Math.min(latestSample, previousSample);
     if (now - windowStart > WINDOW) {
       windowStart = now;
       minDelay = nextMinDelay;

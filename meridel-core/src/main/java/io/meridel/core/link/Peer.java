@@ -48,12 +48,11 @@ public final class Peer {
   private long steadyAt;
   private long liveSince;
   private long groupSince;
-  private long liveReceivedAt;
-  private long backlogReceivedAt;
+  private long batchReceivedAt;
   private long reconnectAt;
 
   private final DelayEstimator roundTrip = new DelayEstimator();
-  private DelayEstimator outboundDelay = new DelayEstimator();
+  private DelayEstimator inboundDelay = new DelayEstimator();
 
   /** {@code reconnectListener} gets this peer when a live link's connections are replaced. */
   Peer(Context context, Network network, ServerInfo info, Consumer<Peer> reconnectListener) {
@@ -135,17 +134,13 @@ public final class Peer {
     return liveSince;
   }
 
-  /** Returns when a batch last came from the peer on {@code lane}. */
-  public long getBatchReceivedAt(Lane lane) {
-    return lane == Lane.BACKLOG ? backlogReceivedAt : liveReceivedAt;
+  /** Returns when a live batch last came from the peer. */
+  public long getBatchReceivedAt() {
+    return batchReceivedAt;
   }
 
-  public void recordBatch(Lane lane) {
-    if (lane == Lane.BACKLOG) {
-      backlogReceivedAt = context.getNow();
-    } else {
-      liveReceivedAt = context.getNow();
-    }
+  public void recordBatch() {
+    batchReceivedAt = context.getNow();
   }
 
   /** Returns when the peer joined its current membership group. */
@@ -169,8 +164,9 @@ public final class Peer {
   }
 
   /**
-   * Returns the time that frames to the peer spend in the network's queues, without that in the two
-   * servers' task queues. The round trip's queueing delay bounds the error that clock drift adds.
+   * Returns the time that frames from the peer spend in the network's queues, without that in the
+   * two servers' task queues. The round trip's queueing delay bounds the error that clock drift
+   * adds.
    */
   public long getQueueingDelay() {
     return Math.max(0, getTotalQueueingDelay() - ownQueueDelayMicros - peerQueueDelayMicros);
@@ -178,7 +174,7 @@ public final class Peer {
 
   /** Like {@link #getQueueingDelay}, with the time in the two task queues. */
   public long getTotalQueueingDelay() {
-    return Math.min(outboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
+    return Math.min(inboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
   }
 
   public void send(PeerFrame frame) {
@@ -227,7 +223,7 @@ public final class Peer {
       }
       fail();
       incarnation = senderIncarnation;
-      outboundDelay = new DelayEstimator();
+      inboundDelay = new DelayEstimator();
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
@@ -261,11 +257,16 @@ public final class Peer {
     // A ping from before the link was live may have waited for the connection's handshake.
     if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
       roundTrip.record(now - ping.echoMicros(), now);
-      outboundDelay.record(ping.sentMicros() - ping.echoMicros(), now);
+      // A queue that empties within a fraction of the round trip is a burst, and no excess.
+      inboundDelay.record(now - ping.sentMicros(), now, getRoundTrip() / 4);
     }
     if (heardByPeer && !live) {
       live = true;
       liveSince = now;
+      if (context.getAge(damping.getFailedAt()) > LEASE_MICROS) {
+        // The route may have changed, and its fixed delay would count as a queue.
+        inboundDelay = new DelayEstimator();
+      }
 
       steadyAt = now + damping.computeHoldDownMicros(now);
     }

@@ -31,6 +31,7 @@ import io.meridel.wire.peer.CustodyFrame;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RangeFrame;
 import io.meridel.wire.peer.RepairFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.RetainedFrame;
@@ -117,7 +118,7 @@ public final class ProtocolNode implements Node {
 
   @Override
   public boolean hasDeferredBacklog() {
-    return parts.deliverer.hasDeferredBacklog();
+    return parts.deliverer.hasDeferredBacklog() || parts.replicator.getBacklog().hasDeferredWork();
   }
 
   @Override
@@ -213,6 +214,7 @@ public final class ProtocolNode implements Node {
         parts.retention.rangeFetcher.onHolding(peer, holding);
         parts.retention.custodyConfirmation.onHolding(peer, holding);
       }
+      case RangeFrame range -> parts.replicator.getBacklog().onFrame(peer, range);
       case ReplicationFrame other -> parts.replicator.onFrame(peer, other);
       case CustodyFrame.CustodyRequest request -> parts.sequencer.onCustodyRequest(peer, request);
       case CustodyFrame.CustodyQuery query ->

@@ -100,7 +100,7 @@ final class CustodyPusher {
               location,
               batch -> {
                 if (batch != null) {
-                  custodian.send(Lane.LIVE, new ReplicationFrame.Transfer(0, false, batch));
+                  custodian.send(Lane.LIVE, new ReplicationFrame.Transfer(0, batch));
                 }
               });
     }

@@ -2,15 +2,12 @@ package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
-import io.meridel.core.Rule;
-import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
 import java.util.Objects;
@@ -28,7 +25,6 @@ final class FetchRequest {
 
   private final Context context;
   private final StreamState stream;
-  private final TransferLeadEstimator leadEstimator = new TransferLeadEstimator();
   private final ReorderBuffer reorderBuffer = new ReorderBuffer();
   private @Nullable Session session;
 
@@ -40,10 +36,9 @@ final class FetchRequest {
 
   private long cancelledRequestId;
   private long cancelledAt;
-  private boolean backlog;
+  private long appendedBytes;
   private int windowBytes;
   private int maxWindowBytes;
-  private long windowClosedUntil;
   private long windowClosedAt;
   private long staleTransferAt;
   private long cancelRepeatedAt;
@@ -59,7 +54,6 @@ final class FetchRequest {
     final long requestId;
     final long startedAt;
     @Nullable Route parentRoute;
-    boolean parentSlow;
     long forwardedRoundTrip;
     long offered;
 
@@ -70,14 +64,9 @@ final class FetchRequest {
     long aheadSince;
 
     long creditedDurable;
-    long creditedWaiting;
     long startBytes;
     long creditedBytes;
     long creditSentAt;
-    int creditedLeadMillis;
-
-    /** The end of the last batch that takes a part of the parent's backlog window. */
-    long pacedSequence;
 
     /** The batch that was found missing at {@code gapSince} while later ones had arrived. */
     long gapSequence;
@@ -132,6 +121,10 @@ final class FetchRequest {
     return session == null ? null : session.parentRoute;
   }
 
+  boolean isParentUnrouted() {
+    return getParentRoute() == Route.NONE || getParentRoute() == Route.RANGES;
+  }
+
   /** Returns the prefix that the parent is known to have. */
   long getOffered() {
     return session == null ? 0 : session.offered;
@@ -139,19 +132,6 @@ final class FetchRequest {
 
   boolean isParentAhead() {
     return getOffered() > stream.getReceived();
-  }
-
-  /** Returns whether backlog waits for a parent that is ejected, or whose disk is slow. */
-  boolean isParentSlow() {
-    return session != null
-        && (session.parentSlow || session.source.peer().getState().ejected())
-        && backlog
-        && isParentAhead();
-  }
-
-  /** Returns whether the last batch was backlog. */
-  boolean isBacklog() {
-    return backlog;
   }
 
   /** Returns the credit that the parent has, beyond the durable prefix. */
@@ -175,10 +155,6 @@ final class FetchRequest {
   /** Returns the time since the stream's last append. */
   long getIdleDuration() {
     return context.getAge(appendedAt);
-  }
-
-  TransferLeadEstimator getLeadEstimator() {
-    return leadEstimator;
   }
 
   ReorderBuffer getReorderBuffer() {
@@ -222,24 +198,13 @@ final class FetchRequest {
     if (session != null && isCurrent(sender, transfer.requestId())) {
       long lastSequence = transfer.batch().header().computeLastSequence();
       setOffered(session, Math.max(session.offered, lastSequence));
-      if (transfer.backlog()) {
-        session.pacedSequence = Math.max(session.pacedSequence, lastSequence);
-      }
-      backlog = transfer.backlog();
-      if (backlog || !session.source.isRemote()) {
+      if (!session.source.isRemote()) {
         cancelPreviousSession();
       }
       return;
     }
     if (transfer.requestId() != 0) {
       staleTransferAt = context.getNow();
-    }
-    if (transfer.backlog()) {
-      // A previous parent gets no credit, so its backlog would occupy the link's window.
-      cancelPreviousSession();
-      if (context.getNow() < windowClosedUntil) {
-        awaitPreviousParent();
-      }
     }
   }
 
@@ -250,7 +215,6 @@ final class FetchRequest {
     }
     setOffered(current, offer.received());
     current.parentRoute = offer.route();
-    current.parentSlow = offer.slow();
   }
 
   void recordMissing(long sequence) {
@@ -264,7 +228,7 @@ final class FetchRequest {
 
   /** Notes an appended batch, from any sender. */
   void recordAppend(Batch batch) {
-    leadEstimator.recordAppend(batch.bytes().size(), batch.header().timestampMillis());
+    appendedBytes += batch.bytes().size();
     appendedAt = context.getNow();
     lostSessionCount = 0;
     retryCount = 0;
@@ -281,22 +245,14 @@ final class FetchRequest {
               + " to "
               + source.peer().getInfo().name());
     }
-    boolean backlogInFlight = false;
     lostSessionCount = source.equals(getSource()) ? lostSessionCount : 0;
     if (session != null && !session.source.equals(source)) {
-      backlogInFlight = backlog && isParentAhead() && session.source.peer().isResponsive();
       cancelPreviousSession();
       previousSession = session;
     }
-    if (backlog) {
-      cancelPreviousSession();
-    }
     session = new Session(source, 1 + (context.generateId() >>> Integer.SIZE), context.getNow());
-    if (backlogInFlight) {
-      awaitPreviousParent();
-    }
     session.offered = knownPrefix;
-    session.startBytes = leadEstimator.getAppendedBytes();
+    session.startBytes = appendedBytes;
     session.creditedBytes = session.startBytes;
     source.peer().requireFastPings();
     source
@@ -309,11 +265,6 @@ final class FetchRequest {
                 windowBytes,
                 context.getSelfId(),
                 source.upstream()));
-  }
-
-  /** Gives the new parent credit at once, although it repeats the backlog that is in flight. */
-  void reopenWindow() {
-    windowClosedUntil = 0;
   }
 
   /** Repeats a request whose batches the parent has lost with a connection. */
@@ -344,18 +295,12 @@ final class FetchRequest {
     }
     requestOvertakenBatches(session);
     Peer parent = session.source.peer();
-    long batchReceivedAt =
-        Math.max(
-            parent.getBatchReceivedAt(Lane.BACKLOG),
-            backlog ? 0 : parent.getBatchReceivedAt(Lane.LIVE));
-    boolean silent = context.getAge(batchReceivedAt) > RETRY_TIMEOUT_MICROS;
+    boolean silent = context.getAge(parent.getBatchReceivedAt()) > RETRY_TIMEOUT_MICROS;
     // While other streams arrive, this one most likely waits for its turn.
     boolean queued = !silent && reorderBuffer.isEmpty();
-    long timeout =
-        (backlog ? 2L : 1L) * (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
+    long timeout = (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
     if (Math.min(getOpenDuration(), getIdleDuration()) > timeout + computeLocalDelay()
-        && context.getAge(session.aheadSince) > timeout / 2
-        && !(queued && session.creditedLeadMillis > TransferLeadEstimator.LONG_LEAD_MILLIS)) {
+        && context.getAge(session.aheadSince) > timeout / 2) {
       retryCount++;
       if (silent && session.parentRoute != null) {
         parent.reconnect();
@@ -373,40 +318,30 @@ final class FetchRequest {
   }
 
   /**
-   * Sends a credit if a part of the window is used, the window is much larger or the lead is much
-   * shorter. Each sync is reported only for backlog, and with {@code parentNeedsCopy}.
+   * Sends a credit if a part of the window is used or the window is much larger. Each sync is
+   * reported only with {@code parentNeedsCopy}.
    */
-  void sendCredit(int availableBytes, long waiting, boolean parentNeedsCopy) {
-    int newWindowBytes = context.getNow() < windowClosedUntil ? 0 : availableBytes;
+  void sendCredit(int newWindowBytes, boolean parentNeedsCopy) {
     if (session == null) {
       setWindow(newWindowBytes);
       return;
     }
-    int leadMillis =
-        backlog && hasRemoteParent() && context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
-            ? leadEstimator.getLeadMillis()
-            : 0;
     boolean keepaliveDue = context.getAge(session.creditSentAt) > KEEPALIVE_MICROS;
     boolean syncDue =
         parentNeedsCopy
             || keepaliveDue
-            || session.pacedSequence > session.creditedDurable
-            || leadEstimator.getAppendedBytes() - session.creditedBytes
+            || appendedBytes - session.creditedBytes
                 >= Math.min(
                     Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4),
                     session.creditedBytes - session.startBytes);
     if ((syncDue && stream.getDurable() > session.creditedDurable)
         || (keepaliveDue && stream.getKnown() > stream.getReceived())
-        || (backlog && waiting > session.creditedWaiting)
-        || newWindowBytes > 2L * windowBytes
-        || leadMillis < session.creditedLeadMillis * 0.8 - 50) {
+        || newWindowBytes > 2L * windowBytes) {
       setWindow(newWindowBytes);
       session.creditedDurable = stream.getDurable();
       session.creditSentAt = context.getNow();
-      session.creditedWaiting = waiting;
-      session.creditedLeadMillis = leadMillis;
       if (stream.getDurable() == stream.getReceived()) {
-        session.creditedBytes = leadEstimator.getAppendedBytes();
+        session.creditedBytes = appendedBytes;
       }
       session
           .source
@@ -417,9 +352,7 @@ final class FetchRequest {
                   session.requestId,
                   session.creditedDurable,
                   stream.getCustodySequence(),
-                  waiting,
                   windowBytes,
-                  leadMillis,
                   false));
     }
   }
@@ -446,7 +379,7 @@ final class FetchRequest {
   /** Asks once for each live gap that has outlasted a retransmission by TCP, with backoff. */
   private void requestOvertakenBatches(Session current) {
     long next = stream.getReceived() + 1;
-    if (reorderBuffer.isEmpty() || windowBytes == 0 || backlog || next <= current.pacedSequence) {
+    if (reorderBuffer.isEmpty() || windowBytes == 0) {
       return;
     }
     if (current.gapSequence != next) {
@@ -466,14 +399,6 @@ final class FetchRequest {
               new ReplicationFrame.Resend(
                   stream.getId(), current.requestId, next, reorderBuffer.getFirstSequence() - 1));
     }
-  }
-
-  /** Gives the new parent no credit while it would repeat the backlog that is still in flight. */
-  private void awaitPreviousParent() {
-    windowBytes = 0;
-    // A round trip that was measured across a process pause includes the pause.
-    windowClosedUntil =
-        context.getNow() + Math.min(getParentRoundTrip(), Context.SECOND) + Links.TICK_INTERVAL;
   }
 
   private void cancelPreviousSession() {

@@ -1,5 +1,7 @@
 package io.meridel.core.replication;
 
+import io.meridel.core.backlog.Backlog;
+import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -27,20 +29,25 @@ import org.jspecify.annotations.Nullable;
  * while batches flow, and otherwise only at its timer.
  */
 final class Fetcher implements InventorySender.Upstreams {
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final long MIN_HELD_BYTES = 1 << 20;
+  private static final long MAX_HELD_BYTES = 4L << 30;
+
   private final Context context;
   private final StreamTable streams;
   private final Links links;
   private final ReserveGate gate;
-  private final ReceiveWindows windows;
+  private final Deliverer deliverer;
+  private final Backlog backlog;
   private final Consumer<StreamState> routeListener;
   private final Searches searches;
   private final SiteQueues siteQueues;
-  private final LinkRates linkRates;
 
   private final Map<Long, StreamFetch> fetches = new LinkedHashMap<>();
   private final TimerQueue<Long> timers = new TimerQueue<>();
   private final Set<StreamFetch> liveFetches = new LinkedHashSet<>();
-  private final Set<StreamFetch> backlogFetches = new LinkedHashSet<>();
 
   /** The fetches whose route is updated in this cycle. */
   private final SequencedSet<StreamFetch> changedFetches = new LinkedHashSet<>();
@@ -56,17 +63,18 @@ final class Fetcher implements InventorySender.Upstreams {
       StreamTable streams,
       Links links,
       ReserveGate gate,
-      ReceiveWindows windows,
+      Deliverer deliverer,
+      Backlog backlog,
       Consumer<StreamState> routeListener) {
     this.context = context;
     this.streams = streams;
     this.links = links;
     this.gate = gate;
-    this.windows = windows;
+    this.deliverer = deliverer;
+    this.backlog = backlog;
     this.routeListener = routeListener;
     this.siteQueues = new SiteQueues(context, links);
     this.searches = new Searches(context, links);
-    this.linkRates = new LinkRates(context, backlogFetches);
   }
 
   StreamFetch activate(StreamState stream) {
@@ -74,13 +82,7 @@ final class Fetcher implements InventorySender.Upstreams {
     if (fetch == null) {
       fetch =
           new StreamFetch(
-              context,
-              links,
-              stream,
-              searches,
-              siteQueues,
-              linkRates,
-              windows.computeLiveBytes(stream));
+              context, links, stream, searches, siteQueues, backlog, computeWindowBytes(stream));
       fetches.put(stream.getId(), fetch);
       changedFetches.add(fetch);
     }
@@ -119,9 +121,11 @@ final class Fetcher implements InventorySender.Upstreams {
     StreamFetch fetch = fetches.get(stream.getId());
     if (fetch != null && fetch.isIncomplete()) {
       starts |= fetch.getRoute() == Route.NONE && !fetch.getStandbys().isAnyAhead();
-      fetch.getStandbys().recordProgress(Source.createDirect(peer), progress.received());
+      fetch.recordProgress(Source.createDirect(peer), progress.received());
       if (hasUpstream) {
-        fetch.getStandbys().recordUpstream(peer, progress);
+        fetch.recordProgress(
+            new Source(peer, progress.upstream()),
+            isUsefulRelay(stream, peer, progress) ? progress.upstreamReceived() : 0);
       }
       if (fetch.getRoute() == Route.NONE || fetch.isLive()) {
         changedFetches.add(fetch);
@@ -151,29 +155,24 @@ final class Fetcher implements InventorySender.Upstreams {
       request.repeatCancel(sender, transfer.requestId());
     }
     request.onTransfer(sender, transfer);
-    ReserveGate.Arrival arrival =
-        new ReserveGate.Arrival(sender, transfer.batch(), transfer.backlog());
+    ReserveGate.Arrival arrival = new ReserveGate.Arrival(transfer.batch(), false);
     long nextSequence = gate.getNextSequence(stream);
     if (header.firstSequence() == nextSequence) {
       receiver.accept(arrival);
     } else if (header.firstSequence() > nextSequence) {
-      request.bufferEarlyBatch(arrival);
+      if (!fetch.isFetchingRanges()) {
+        request.bufferEarlyBatch(arrival);
+      }
       request(stream, header.computeLastSequence());
       if (sender.getId() == header.sequencer()) {
-        fetch
-            .getStandbys()
-            .recordProgress(Source.createDirect(sender), header.computeLastSequence());
+        fetch.recordProgress(Source.createDirect(sender), header.computeLastSequence());
       }
     }
     while (request.getReorderBuffer().pollNext(gate.getNextSequence(stream), receiver)) {}
-    if (transfer.backlog()) {
-      backlogFetches.add(fetch);
-      creditFetches.add(fetch);
-    }
   }
 
-  void recordAppend(StreamFetch fetch, Batch batch, boolean backlog) {
-    fetch.recordAppend(batch, backlog);
+  void recordAppend(StreamFetch fetch, Batch batch, boolean isBacklog) {
+    fetch.recordAppend(batch, isBacklog);
     if ((fetch.isLive() && liveFetches.add(fetch)) || fetch.getRequest().isExhausted()) {
       changedFetches.add(fetch);
     }
@@ -270,11 +269,7 @@ final class Fetcher implements InventorySender.Upstreams {
   void tick(boolean allPresent) {
     siteQueues.tick();
     liveFetches.removeIf(fetch -> !fetch.isLive());
-    backlogFetches.removeIf(
-        fetch -> !fetch.isMissingBacklog() || fetch.getRequest().getSource() == null);
-    windows.tick(backlogFetches, fetches.size());
     changedFetches.addAll(liveFetches);
-    changedFetches.addAll(backlogFetches);
     for (long stream : timers.pollDue(context.getNow())) {
       StreamFetch fetch = Objects.requireNonNull(fetches.get(stream));
       if (allPresent && fetch.isIncomplete() && fetch.isUnclaimed()) {
@@ -299,9 +294,8 @@ final class Fetcher implements InventorySender.Upstreams {
     WorkCounter.addVisits(changedFetches.size() + creditFetches.size());
     while (!changedFetches.isEmpty()) {
       StreamFetch fetch = changedFetches.removeFirst();
-      Route previous = fetch.getRoute();
       fetch.updateRoute();
-      if (fetch.getRoute() != previous) {
+      if (fetch.pollRouteChange()) {
         liveRouteChanged |= fetch.isLive();
         routeListener.accept(fetch.getStream());
       }
@@ -312,12 +306,43 @@ final class Fetcher implements InventorySender.Upstreams {
     return liveRouteChanged;
   }
 
+  /** Bounds how far the transfer of {@code stream} runs ahead of its delivery. */
+  long computeHoldableBytes(StreamState stream) {
+    long allHeldBytes = Math.min(context.getLog().getBudgetBytes() / 4, MAX_HELD_BYTES);
+    long heldLimit =
+        Math.max(
+            Math.min(MIN_HELD_BYTES, allHeldBytes / 16),
+            allHeldBytes / Math.max(1, fetches.size()));
+    // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
+    return stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
+  }
+
+  private int computeWindowBytes(StreamState stream) {
+    boolean diskBehind = context.getLog().getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+    return diskBehind || gate.hasWaiting(stream)
+        ? 0
+        : Math.clamp(computeHoldableBytes(stream), 0, MAX_WINDOW_BYTES);
+  }
+
+  /**
+   * A relay in another site fetches the same batches for itself, so its link would carry them
+   * twice. That pays only if it is further behind this server than this one is behind the source.
+   */
+  private static boolean isUsefulRelay(StreamState stream, Peer relay, StreamProgress progress) {
+    long received = stream.getReceived();
+    return relay.isLocal()
+        || received - progress.received() >= progress.upstreamReceived() - received;
+  }
+
   /** Returns false if the call must be repeated in the next cycle. */
   private boolean sendCredit(StreamFetch fetch) {
     FetchRequest request = fetch.getRequest();
     StreamState stream = fetch.getStream();
     request.sendCredit(
-        windows.computeBytes(fetch), gate.getWaitingSequence(stream), fetch.isChildOfRoot());
+        Math.min(
+            request.hasLocalParent() ? MAX_SITE_WINDOW_BYTES : MAX_WINDOW_BYTES,
+            computeWindowBytes(stream)),
+        fetch.isChildOfRoot());
     return request.getWindowBytes() > 0 || stream.isSideStream() || request.getSource() == null;
   }
 }

@@ -72,8 +72,7 @@ final class Forwarder {
     }
     // Neither end may take the other's copy for one at this server.
     switch (frame) {
-      case ReplicationFrame.Transfer transfer ->
-          tunnel.child.send(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE, transfer);
+      case ReplicationFrame.Transfer transfer -> tunnel.child.send(Lane.LIVE, transfer);
       case ReplicationFrame.Offer offer ->
           tunnel.child.send(
               new ReplicationFrame.Offer(
@@ -82,8 +81,7 @@ final class Forwarder {
                   offer.received(),
                   0,
                   offer.acknowledged(),
-                  offer.route(),
-                  offer.slow()));
+                  offer.route()));
       case ReplicationFrame.Credit credit -> {
         tunnel.usedAt = context.getNow();
         tunnel.upstream.send(
@@ -92,9 +90,7 @@ final class Forwarder {
                 credit.requestId(),
                 credit.durable(),
                 0,
-                credit.waiting(),
                 credit.windowBytes(),
-                credit.leadMillis(),
                 true));
       }
       case ReplicationFrame.SessionEnded ended when ended.missingSequence() > 0 ->

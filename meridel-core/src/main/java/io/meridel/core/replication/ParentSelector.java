@@ -21,8 +21,8 @@ final class ParentSelector {
   /** The lead that is tolerated on a live stream, beyond the round trip that a move costs. */
   static final long LIVE_LEAD_MICROS = 100 * MILLISECOND;
 
-  /** Backlog always has standbys ahead, so it moves only after it has stopped for this long. */
-  static final long BACKLOG_STALL_MICROS = SECOND;
+  /** A stream that is not live, or that crosses sites, counts as stopped after this long. */
+  static final long STALL_MICROS = SECOND;
 
   /**
    * How long a stream may stop while its route seems intact, and how long a late parent is avoided.
@@ -39,7 +39,6 @@ final class ParentSelector {
   private final FetchRequest request;
   private final Standbys standbys;
   private final SiteQueues siteQueues;
-  private final BacklogRoute backlogRoute;
 
   private RelayTree tree = RelayTree.NONE;
   private long treeInputs;
@@ -66,15 +65,13 @@ final class ParentSelector {
       StreamState stream,
       FetchRequest request,
       Standbys standbys,
-      SiteQueues siteQueues,
-      LinkRates linkRates) {
+      SiteQueues siteQueues) {
     this.context = context;
     this.links = links;
     this.stream = stream;
     this.request = request;
     this.siteQueues = siteQueues;
     this.standbys = standbys;
-    this.backlogRoute = new BacklogRoute(context, stream, request, standbys, linkRates);
   }
 
   RelayTree getTree() {
@@ -134,7 +131,7 @@ final class ParentSelector {
             && request.getIdleDuration() >= standbys.measureLeadDuration(current)
             && !isQueued()
             && isLeadExcessive(current, true)
-            && (!current.isRemote() || request.getIdleDuration() > BACKLOG_STALL_MICROS);
+            && (!current.isRemote() || request.getIdleDuration() > STALL_MICROS);
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())
@@ -151,7 +148,6 @@ final class ParentSelector {
                             && (parentSilent || isLeadExcessive(source, live))));
     if (standby == null) {
       moveCount = request.isParentAhead() || standbys.isAnyAhead() ? moveCount : 0;
-      backlogRoute.selectLink();
       probe(preferred);
     } else if (unreachable && !request.isParentFailing()) {
       moveTo(standby);
@@ -175,33 +171,23 @@ final class ParentSelector {
       return;
     }
     boolean slow =
-        (holding.slow() && request.isBacklog())
-            || (holder.isLocal()
-                && holder.getRoundTrip() > request.getParentRoundTrip() + LIVE_LEAD_MICROS);
-    // Early in a backlog, waiting for the gateway costs less than sharing the link with it.
-    boolean secondGateway =
-        !isGateway()
-            && request.hasRemoteParent()
-            && request.isBacklog()
-            && context.getAge(request.getStartedAt()) < HOLD_DOWN_MICROS;
-    if (!slow && (secondGateway || holding.received() + 1 >= previousProbedSequence)) {
+        holder.isLocal() && holder.getRoundTrip() > request.getParentRoundTrip() + LIVE_LEAD_MICROS;
+    if (!slow && holding.received() + 1 >= previousProbedSequence) {
       moveTo(source);
     }
   }
 
   /**
-   * Fetches from {@code site}, whose live batch has waited here for this stream for {@code
-   * heldMicros}. That site is ahead, and its messages are as late as this server is behind it, so
-   * this move has no backoff. Only the moves away from that parent do, which bounds both.
+   * Fetches from the site of {@code link}, whose live batch has waited here for this stream for
+   * {@code heldMicros}. That site is ahead, and its messages are as late as this server is behind
+   * it, so this move has no backoff. Only the moves away from that parent do, which bounds both.
    */
-  void moveToDependentSite(String site, long heldMicros) {
+  void moveToDependentSite(Peer link, long heldMicros) {
     Source current = request.getSource();
-    Peer link = links.findSiteLink(site);
     if (current == null
-        || link == null
         || !(current.isRemote() || isGateway())
         || request.hasParent(dependentParent)
-        || current.peer().getInfo().site().equals(site)) {
+        || current.peer().getInfo().site().equals(link.getInfo().site())) {
       return;
     }
     Source source = Source.createDirect(link);
@@ -210,7 +196,6 @@ final class ParentSelector {
         && Math.min(heldMicros, context.getAge(request.getStartedAt()))
             > LIVE_LEAD_MICROS + link.getRoundTrip() + request.computeLocalDelay()) {
       moveTo(source);
-      request.reopenWindow();
       dependentParent = link;
       nextProbeAt = context.getNow() + HOLD_DOWN_MICROS;
     }
@@ -224,12 +209,15 @@ final class ParentSelector {
         || parentSilent
         || (moveCount > 0
             && !isQueued()
-            && request.getIdleDuration() > BACKLOG_STALL_MICROS + request.computeLocalDelay())) {
+            && request.getIdleDuration() > STALL_MICROS + request.computeLocalDelay())) {
       return Route.NONE;
     }
     Route parentRoute = request.getParentRoute();
-    if (parentRoute == null || (parentRoute == Route.NONE && !request.isParentAhead())) {
-      return parentRoute;
+    if (parentRoute == null) {
+      return null;
+    }
+    if (request.isParentUnrouted() && !request.isParentAhead()) {
+      return Route.NONE;
     }
     boolean inTree =
         current.isRemote()
@@ -265,7 +253,7 @@ final class ParentSelector {
   private boolean isPrivateCopy() {
     return request.hasRemoteParent()
         && links.getState(context.getSelfId()).singleton()
-        && context.getAge(request.getStartedAt()) > BACKLOG_STALL_MICROS;
+        && context.getAge(request.getStartedAt()) > STALL_MICROS;
   }
 
   private @Nullable Source findPreferred() {
@@ -279,7 +267,7 @@ final class ParentSelector {
   private boolean isLikelyCutOff(Source current, boolean live) {
     return (live && current.peer().hasMissedPing())
         || (isGateway()
-            && request.getParentRoute() == Route.NONE
+            && request.isParentUnrouted()
             && request.getOpenDuration() > LIVE_LEAD_MICROS);
   }
 
@@ -301,14 +289,14 @@ final class ParentSelector {
       return true;
     }
     // The servers replace a failed gateway in turn, so that the others can follow the first.
-    long timeout = computeRoute() == Route.NONE ? BACKLOG_STALL_MICROS : HOLD_DOWN_MICROS;
+    long timeout = computeRoute() == Route.NONE ? STALL_MICROS : HOLD_DOWN_MICROS;
     return !source.isForwarded()
         && !isBehindFullLink(source)
         && Math.min(standbys.measureLeadDuration(source), request.getIdleDuration())
             > timeout + tree.index() * LIVE_LEAD_MICROS;
   }
 
-  /** The links to a site heal together, and a change of parent would restart a backlog's window. */
+  /** The links to a site heal together, so the preferred parent probably follows. */
   private boolean hasLastingLead(Source standby) {
     return !standby.isRemote() || standbys.measureLeadDuration(standby) >= LIVE_LEAD_MICROS;
   }
@@ -326,15 +314,12 @@ final class ParentSelector {
       // That path probably shares the slow link.
       return false;
     }
-    if (request.isParentSlow()) {
-      return duration > BACKLOG_STALL_MICROS << Math.min(moveCount, MAX_BACKOFF_EXPONENT);
-    }
     if (!live) {
-      if (request.isParentAhead() || isAheadOfOtherStreams()) {
+      if (request.isParentAhead()) {
         return false;
       }
       duration = Math.min(duration, request.getIdleDuration());
-      timeout += BACKLOG_STALL_MICROS;
+      timeout += STALL_MICROS;
     } else if (request.isParentAhead() && request.getIdleDuration() < timeout) {
       // A burst takes several round trips on any path.
       timeout *= 3;
@@ -342,16 +327,9 @@ final class ParentSelector {
     return duration > timeout << Math.min(moveCount, live ? MAX_BACKOFF_EXPONENT : 1);
   }
 
-  /** Such a stream of a backlog yields the gateway's link to the others. */
-  private boolean isAheadOfOtherStreams() {
-    return request.getParentRoute() == Route.TREE
-        && !stream.isSideStream()
-        && stream.getReceived() > stream.getDeliveryAppended();
-  }
-
   private void probe(@Nullable Source preferred) {
     Source target = findProbeTarget(preferred);
-    if (target != null && context.getNow() >= nextProbeAt && !backlogRoute.isRelayed()) {
+    if (target != null && context.getNow() >= nextProbeAt) {
       nextProbeAt =
           context.getNow() + Math.max(PROBE_INTERVAL_MICROS, 2 * target.peer().getRoundTrip());
       previousProbedSequence = probedSequence == 0 ? stream.getReceived() + 1 : probedSequence;

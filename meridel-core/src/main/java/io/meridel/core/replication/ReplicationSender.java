@@ -1,10 +1,11 @@
 package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
@@ -19,8 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending side of replication: one session for each requester of each stream. */
 final class ReplicationSender {
-  /** A batch counts as backlog after two to three of these, when it is too late for P6. */
   private static final long TIMER_INTERVAL_MICROS = 500 * MILLISECOND;
+
+  /** A batch is backlog when it is too late for P6 by this age. */
+  private static final long BACKLOG_AGE_MICROS = SECOND;
+
+  /** The age is extended by the round trips that a child needs to return from a range fetch. */
+  private static final int RETURN_ROUND_TRIPS = 3;
+
+  private record Sample(long received, long sampledAt) {}
 
   /** A requester, and the child through which it is served. */
   private record Recipient(long requester, long child) {}
@@ -30,38 +38,30 @@ final class ReplicationSender {
     final StreamState stream;
     final Map<Recipient, ReplicationSession> sessions = new LinkedHashMap<>();
     long backlogSequence;
-    long sampledSequence;
-    long olderSampledSequence;
+
+    /** The received prefixes above {@code backlogSequence}, oldest first. */
+    final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
     StreamSessions(StreamState stream, long backlogSequence) {
       this.stream = stream;
       this.backlogSequence = backlogSequence;
-      this.sampledSequence = stream.getReceived();
     }
   }
 
   private final Context context;
   private final Function<StreamState, Route> routes;
   private final CurrentView view;
-  private final SyncDelay syncDelay;
-  private final ReadLatency readLatency;
+  private final Links links;
   private final Map<Long, StreamSessions> sessionsByStream = new LinkedHashMap<>();
-  private final Map<Peer, BacklogWindow> backlogWindows = new LinkedHashMap<>();
-  private final Map<Peer, SessionQueue> waitingSessions = new LinkedHashMap<>();
   private final ArrayDeque<ReplicationSession> resumedSessions = new ArrayDeque<>();
   private final TimerQueue<StreamSessions> timers = new TimerQueue<>();
 
   ReplicationSender(
-      Context context,
-      Function<StreamState, Route> routes,
-      CurrentView view,
-      SyncDelay syncDelay,
-      ReadLatency readLatency) {
+      Context context, Function<StreamState, Route> routes, CurrentView view, Links links) {
     this.context = context;
     this.routes = routes;
     this.view = view;
-    this.syncDelay = syncDelay;
-    this.readLatency = readLatency;
+    this.links = links;
   }
 
   boolean isSending() {
@@ -77,13 +77,9 @@ final class ReplicationSender {
 
   void open(Peer child, StreamState stream, ReplicationFrame.Fetch fetch) {
     StreamSessions entry = getSessions(stream, stream.getReceived());
-    BacklogWindow window =
-        backlogWindows.computeIfAbsent(child, peer -> new BacklogWindow(context, peer, syncDelay));
-    window.retain();
     child.requireFastPings();
     ReplicationSession session =
-        new ReplicationSession(
-            context, view, child, stream, fetch, window, readLatency, resumedSessions::add);
+        new ReplicationSession(context, view, child, stream, fetch, resumedSessions::add);
     ReplicationSession previous =
         entry.sessions.put(new Recipient(fetch.requester(), child.getId()), session);
     if (previous != null) {
@@ -98,10 +94,7 @@ final class ReplicationSender {
     if (backlog) {
       entry.backlogSequence = stream.getReceived();
     }
-    for (ReplicationSession session : entry.sessions.values()) {
-      session.onAppended(batch.bytes().size(), backlog);
-      advance(session);
-    }
+    entry.sessions.values().forEach(this::advance);
   }
 
   void onCredit(Peer child, ReplicationFrame.Credit credit) {
@@ -145,7 +138,6 @@ final class ReplicationSender {
   }
 
   void runCycle() {
-    waitingSessions.values().removeIf(queue -> queue.serve(session -> sendBatches(session, true)));
     while (!resumedSessions.isEmpty()) {
       advance(resumedSessions.remove());
       context.wakeAt(context.getNow());
@@ -157,16 +149,17 @@ final class ReplicationSender {
       WorkCounter.addVisits(1);
       Route route = routes.apply(entry.stream);
       entry.sessions.values().removeIf(session -> !session.runTimers(route));
-      entry.backlogSequence = Math.max(entry.backlogSequence, entry.olderSampledSequence);
-      entry.olderSampledSequence = entry.sampledSequence;
-      entry.sampledSequence = entry.stream.getReceived();
-      if (entry.sessions.isEmpty() && entry.backlogSequence >= entry.sampledSequence) {
+      entry.samples.add(new Sample(entry.stream.getReceived(), context.getNow()));
+      long maxAgeMicros = BACKLOG_AGE_MICROS + RETURN_ROUND_TRIPS * links.getMaxRoundTrip();
+      while (context.getAge(entry.samples.element().sampledAt()) >= maxAgeMicros) {
+        entry.backlogSequence = Math.max(entry.backlogSequence, entry.samples.remove().received());
+      }
+      if (entry.sessions.isEmpty() && entry.backlogSequence >= entry.stream.getReceived()) {
         sessionsByStream.remove(entry.stream.getId());
       } else {
         timers.schedule(entry, context.getNow() + TIMER_INTERVAL_MICROS);
       }
     }
-    backlogWindows.values().removeIf(BacklogWindow::isExpired);
   }
 
   private StreamSessions getSessions(StreamState stream, long backlogSequence) {
@@ -193,13 +186,9 @@ final class ReplicationSender {
   }
 
   private void advance(ReplicationSession session) {
-    if (sendBatches(session, false)) {
-      waitingSessions.computeIfAbsent(session.getChild(), _ -> new SessionQueue()).add(session);
-    }
-  }
-
-  private boolean sendBatches(ReplicationSession session, boolean hasTurn) {
     StreamSessions entry = sessionsByStream.get(session.getStream().getId());
-    return entry != null && session.sendBatches(entry.backlogSequence, hasTurn);
+    if (entry != null) {
+      session.sendBatches(entry.backlogSequence);
+    }
   }
 }

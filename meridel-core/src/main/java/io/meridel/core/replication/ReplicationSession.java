@@ -5,7 +5,6 @@ import static io.meridel.core.runtime.Context.SECOND;
 import io.meridel.core.link.Peer;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.DelayController;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
@@ -16,7 +15,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one stream to one child, from memory or disk, within the child's credit. */
+/** Serves the live batches of one stream to one child, within the child's credit. */
 final class ReplicationSession {
   /** Ends a session whose cancellation was lost. */
   static final long CREDIT_TIMEOUT_MICROS =
@@ -24,8 +23,6 @@ final class ReplicationSession {
 
   /** What a session has sent cannot be recalled if the child moves on, so it starts small. */
   private static final int INITIAL_WINDOW_BYTES = 256 << 10;
-
-  private static final int MAX_UNPACED_BYTES = 2 << 20;
 
   private static final int MAX_PARALLEL_READS = 256;
   private static final int MAX_READ_BYTES = 8 << 20;
@@ -39,16 +36,8 @@ final class ReplicationSession {
   private final StreamState stream;
   private final long requestId;
   private final long requester;
-  private final BacklogWindow backlogWindow;
-  private final ReadLatency readLatency;
   private final Consumer<ReplicationSession> readListener;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
-
-  /** The batches in flight that take a part of the link's backlog window. */
-  private final ArrayDeque<InFlight> pacedInFlight = new ArrayDeque<>();
-
-  /** Set from the first old batch until the session has caught up. */
-  private boolean backlog;
 
   private boolean closed;
   private boolean loadingIndex;
@@ -59,9 +48,7 @@ final class ReplicationSession {
   private long creditedBytes;
   private int readCount;
   private long readBytes;
-  private long unpacedBytes;
   private int windowBytes;
-  private int leadMillis;
   private long creditedAt;
   private long offeredAt;
   private long offeredAcknowledged;
@@ -73,8 +60,6 @@ final class ReplicationSession {
       Peer child,
       StreamState stream,
       ReplicationFrame.Fetch fetch,
-      BacklogWindow backlogWindow,
-      ReadLatency readLatency,
       Consumer<ReplicationSession> readListener) {
     this.context = context;
     this.view = view;
@@ -83,8 +68,6 @@ final class ReplicationSession {
     this.stream = stream;
     this.requestId = fetch.requestId();
     this.requester = fetch.requester();
-    this.backlogWindow = backlogWindow;
-    this.readLatency = readLatency;
     this.readListener = readListener;
     this.nextSequence = fetch.firstSequence();
     this.windowBytes = fetch.windowBytes();
@@ -99,14 +82,6 @@ final class ReplicationSession {
     return child;
   }
 
-  long getNextSequence() {
-    return nextSequence;
-  }
-
-  int getLeadMillis() {
-    return leadMillis;
-  }
-
   boolean isClosed() {
     return closed;
   }
@@ -115,27 +90,9 @@ final class ReplicationSession {
     return !closed && id == requestId && peer.equals(child);
   }
 
-  /**
-   * Lets a paced session send more than its stream grows, whatever the link's delay. Delay from
-   * busy processors would otherwise keep a session that once fell behind from catching up. A stream
-   * that is far ahead of the others needs no such minimum. Backlog that enters the site has been
-   * paced once, and counts as growth inside it.
-   */
-  void onAppended(int length, boolean appendedBacklog) {
-    if (backlog
-        && (!appendedBacklog || child.isLocal())
-        && leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS / 2) {
-      unpacedBytes =
-          Math.min(
-              unpacedBytes + (long) (length * DelayController.MIN_RATE_TO_GROWTH),
-              MAX_UNPACED_BYTES);
-    }
-  }
-
   void onCredit(ReplicationFrame.Credit credit) {
     creditedAt = context.getNow();
     windowBytes = credit.windowBytes();
-    leadMillis = credit.leadMillis();
     nextSequence = Math.max(nextSequence, credit.durable() + 1);
     while (!inFlight.isEmpty()
         && inFlight.element().location().lastSequence() <= credit.durable()) {
@@ -143,22 +100,13 @@ final class ReplicationSession {
       inFlightBytes -= length;
       creditedBytes += length;
     }
-    // A batch that waits for the child's log must not keep its own dependencies off the link.
-    long arrivedSequence = Math.max(credit.durable(), credit.waiting());
-    while (!pacedInFlight.isEmpty()
-        && pacedInFlight.element().location().lastSequence() <= arrivedSequence) {
-      InFlight batch = pacedInFlight.remove();
-      backlogWindow.onAcknowledged(
-          new LinkController.Acknowledgement(
-              batch.location().length(), context.getAge(batch.sentAt()), leadMillis));
-    }
   }
 
   void onResend(ReplicationFrame.Resend resend) {
     for (InFlight batch : inFlight) {
       long sequence = batch.location().firstSequence();
       if (sequence >= resend.firstSequence() && sequence <= resend.lastSequence()) {
-        readAndSend(batch.location(), false);
+        readAndSend(batch.location());
       }
     }
   }
@@ -174,28 +122,21 @@ final class ReplicationSession {
               stream.getReceived(),
               stream.getDurable(),
               offeredAcknowledged,
-              route,
-              readLatency.isSlow()));
+              route));
     }
   }
 
-  /**
-   * Sends what the credit allows. Batches up to {@code backlogSequence} are backlog, which takes
-   * the link's window only with {@code hasTurn}. Returns whether the session waits for that window.
-   */
-  boolean sendBatches(long backlogSequence, boolean hasTurn) {
+  /** Sends what the credit allows. The child must fetch those up to {@code backlogSequence}. */
+  void sendBatches(long backlogSequence) {
+    if (!closed && nextSequence <= backlogSequence && !isAwaitedByView()) {
+      reportMissing(nextSequence);
+    }
     while (!closed
         && nextSequence <= Math.min(stream.getReceived(), unreadableSequence - 1)
         && inFlightBytes < Math.min(windowBytes, computePathWindow())
         && readCount < MAX_PARALLEL_READS
-        && readBytes < MAX_READ_BYTES) {
-      backlog = !isAwaitedByView() && (backlog || nextSequence <= backlogSequence);
-      if (needsLinkWindow() && !(hasTurn && backlogWindow.isOpen())) {
-        return true;
-      }
-      if (isLoadingIndex()) {
-        return false;
-      }
+        && readBytes < MAX_READ_BYTES
+        && !isLoadingIndex()) {
       BatchLocation location = context.getLog().findBatch(stream.getId(), nextSequence);
       if (location == null) {
         reportMissing(nextSequence);
@@ -203,8 +144,6 @@ final class ReplicationSession {
         startRead(location);
       }
     }
-    backlog &= nextSequence <= stream.getReceived();
-    return false;
   }
 
   /** Runs the timers. Returns false once the session is closed. */
@@ -223,7 +162,6 @@ final class ReplicationSession {
       sendOffer(route);
     }
     child.requireFastPings();
-    backlogWindow.retain();
     return true;
   }
 
@@ -237,8 +175,6 @@ final class ReplicationSession {
 
   void close() {
     closed = true;
-    pacedInFlight.forEach(batch -> backlogWindow.onDiscarded(batch.location().length()));
-    pacedInFlight.clear();
     inFlight.clear();
   }
 
@@ -250,22 +186,10 @@ final class ReplicationSession {
     return view.contains(requester) && view.contains(stream.getSequencer());
   }
 
-  /**
-   * A site peer in this server's view gets backlog that was paced as it entered the site, so only
-   * its credit limits it. One that is catching up reads stored history, which could fill the
-   * network.
-   */
-  private boolean needsLinkWindow() {
-    return backlog
-        && unpacedBytes <= 0
-        && !(child.isLocal() && child.getId() == requester && view.contains(requester));
-  }
-
   /** Grows with each credit, until the path to another site holds a second of batches. */
   private long computePathWindow() {
     boolean congested =
         !child.isLocal()
-            && !backlog
             && !inFlight.isEmpty()
             && context.getAge(inFlight.element().sentAt()) > SECOND;
     return INITIAL_WINDOW_BYTES + (congested ? INITIAL_WINDOW_BYTES : 3 * creditedBytes);
@@ -299,33 +223,18 @@ final class ReplicationSession {
 
   private void startRead(BatchLocation location) {
     nextSequence = location.lastSequence() + 1;
-
-    boolean paced = needsLinkWindow();
     inFlight.add(new InFlight(location, context.getNow()));
     inFlightBytes += location.length();
-    unpacedBytes -= unpacedBytes > 0 ? location.length() : 0;
-    if (paced) {
-      pacedInFlight.add(inFlight.getLast());
-      backlogWindow.onSent(location.length());
-    }
-    readAndSend(location, backlog);
+    readAndSend(location);
   }
 
-  private void readAndSend(BatchLocation location, boolean sentAsBacklog) {
+  private void readAndSend(BatchLocation location) {
     readCount++;
     readBytes += location.length();
-    long startedAt = context.getNow();
-    context
-        .getLog()
-        .readBatch(
-            location,
-            batch -> {
-              readLatency.recordRead(startedAt);
-              finishRead(location, sentAsBacklog, batch);
-            });
+    context.getLog().readBatch(location, batch -> finishRead(location, batch));
   }
 
-  private void finishRead(BatchLocation location, boolean sentAsBacklog, @Nullable Batch batch) {
+  private void finishRead(BatchLocation location, @Nullable Batch batch) {
     if (readCount >= MAX_PARALLEL_READS || readBytes >= MAX_READ_BYTES) {
       readListener.accept(this);
     }
@@ -337,9 +246,7 @@ final class ReplicationSession {
     if (batch == null) {
       reportMissing(location.firstSequence());
     } else {
-      child.send(
-          sentAsBacklog ? Lane.BACKLOG : Lane.LIVE,
-          new ReplicationFrame.Transfer(requestId, sentAsBacklog, batch));
+      child.send(Lane.LIVE, new ReplicationFrame.Transfer(requestId, batch));
     }
   }
 }

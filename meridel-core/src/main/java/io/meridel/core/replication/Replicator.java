@@ -3,6 +3,8 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.Rule;
+import io.meridel.core.backlog.Backlog;
+import io.meridel.core.backlog.BatchSink;
 import io.meridel.core.delivery.Deliverer;
 import io.meridel.core.delivery.DeliveryRule;
 import io.meridel.core.link.Links;
@@ -18,14 +20,17 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.WorkCounter;
-import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Stores batches, from this server's sequencer or from parents, and passes them to children. */
+/**
+ * Stores batches, from this server's sequencer, from parents or from the {@link Backlog}, and
+ * passes live ones to children.
+ */
 public final class Replicator {
   private final Context context;
   private final StreamTable streams;
@@ -33,6 +38,7 @@ public final class Replicator {
   private final SyncQueue syncQueue;
   private final Deliverer deliverer;
   private final ReserveGate gate;
+  private final Backlog backlog;
   private final Fetcher fetcher;
   private final ReplicationSender replicationSender;
   private final Forwarder forwarder;
@@ -45,6 +51,7 @@ public final class Replicator {
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
   private final Set<Peer> disconnectedPeers = new LinkedHashSet<>();
   private long custodianAt;
+  private long unsyncedBacklogBytes;
 
   private CopyListener copyListener = (server, stream, durable) -> {};
 
@@ -67,18 +74,21 @@ public final class Replicator {
     this.syncQueue = syncQueue;
     this.deliverer = deliverer;
     this.gate = gate;
-    ReceiveWindows windows = new ReceiveWindows(context, syncQueue.getSyncDelay(), deliverer, gate);
-    this.fetcher = new Fetcher(context, streams, links, gate, windows, this::onRouteChanged);
-    ReadLatency readLatency = new ReadLatency(context);
-    this.replicationSender =
-        new ReplicationSender(
-            context, fetcher::getRoute, view, syncQueue.getSyncDelay(), readLatency);
+    this.backlog =
+        new Backlog(context, streams, links, view, syncQueue.getSyncDelay(), new BacklogSink());
+    this.fetcher =
+        new Fetcher(context, streams, links, gate, deliverer, backlog, this::onRouteChanged);
+    this.replicationSender = new ReplicationSender(context, fetcher::getRoute, view, links);
     this.custodyPusher = new CustodyPusher(context, links, replicationSender);
     this.forwarder = new Forwarder(context, links);
-    this.searchResponder = new SearchResponder(context, streams, links, fetcher, readLatency);
+    this.searchResponder = new SearchResponder(context, streams, links, fetcher);
     this.inventorySender = new InventorySender(context, links, streams.openChangeFeed(), fetcher);
     this.inventoryReceiver = new InventoryReceiver(links, fetcher::forgetStandby);
     this.watches = new Watches(context, links, streams);
+  }
+
+  public Backlog getBacklog() {
+    return backlog;
   }
 
   public void setCopyListener(CopyListener listener) {
@@ -88,7 +98,7 @@ public final class Replicator {
   /** Appends the next batch of a stream that this server writes. */
   public void appendOwn(Batch batch) {
     StreamState stream = streams.get(batch.header().stream());
-    append(stream, batch, null, false);
+    append(stream, new ReserveGate.Arrival(batch, false));
     custodyPusher.addBatch(stream, batch.header());
   }
 
@@ -115,8 +125,8 @@ public final class Replicator {
   }
 
   public void onFrame(Peer sender, ReplicationFrame frame) {
-    if (frame instanceof ReplicationFrame.Transfer transfer) {
-      sender.recordBatch(transfer.backlog() ? Lane.BACKLOG : Lane.LIVE);
+    if (frame instanceof ReplicationFrame.Transfer) {
+      sender.recordBatch();
     }
     if (forwarder.forward(sender, frame)) {
       return;
@@ -124,7 +134,7 @@ public final class Replicator {
     switch (frame) {
       case ReplicationFrame.Transfer transfer -> {
         StreamState stream = streams.get(transfer.stream());
-        fetcher.onTransfer(stream, sender, transfer, arrival -> receive(stream, arrival));
+        fetcher.onTransfer(stream, sender, transfer, arrival -> receiveLive(stream, arrival));
       }
       case ReplicationFrame.Fetch fetch -> onFetch(sender, fetch);
       case ReplicationFrame.Credit credit -> {
@@ -140,8 +150,10 @@ public final class Replicator {
       }
       case ReplicationFrame.Resend resend -> replicationSender.onResend(sender, resend);
       case ReplicationFrame.Cancel cancel -> replicationSender.onCancel(sender, cancel);
-      case ReplicationFrame.SessionEnded ended ->
-          fetcher.applyEvent(ended.stream(), fetch -> fetch.onSessionEnded(sender, ended));
+      case ReplicationFrame.SessionEnded ended -> {
+        fetcher.request(streams.get(ended.stream()), ended.missingSequence());
+        fetcher.applyEvent(ended.stream(), fetch -> fetch.onSessionEnded(sender, ended));
+      }
       case ReplicationFrame.Locate locate -> searchResponder.onLocate(sender, locate);
       case ReplicationFrame.Referral referral -> searchResponder.onReferral(sender, referral);
       case ReplicationFrame.Holding holding -> onHolding(sender, holding);
@@ -157,9 +169,12 @@ public final class Replicator {
     }
   }
 
-  /** Appends the batches that waited for space. Must precede delivery in a cycle. */
+  /**
+   * Appends the batches that waited for space, and then backlog. Must precede delivery in a cycle.
+   */
   public void admitWaiting() {
     gate.drain(this::admit);
+    backlog.appendBatches();
   }
 
   /**
@@ -176,6 +191,7 @@ public final class Replicator {
     disconnectedPeers.forEach(replicationSender::closeAll);
     disconnectedPeers.forEach(forwarder::closeAll);
     disconnectedPeers.forEach(fetcher::restartAll);
+    disconnectedPeers.forEach(backlog::onConnectionLost);
     disconnectedPeers.clear();
     deliverer.visitRealDependencies(this::requestAwaited);
     gate.forEachWaiting(
@@ -187,6 +203,7 @@ public final class Replicator {
         });
     fetcher.tick(allPresent);
     fetcher.getLiveFetches().forEach(this::rerouteBlocker);
+    backlog.tick();
     replicationSender.tick();
     forwarder.tick();
     custodyPusher.tick();
@@ -212,6 +229,7 @@ public final class Replicator {
     }
     syncedStreams.clear();
     custodyStreams.clear();
+    backlog.runCycle();
     if (fetcher.runCycle()) {
       updateWatches();
     }
@@ -241,14 +259,14 @@ public final class Replicator {
   }
 
   /**
-   * Returns whether a parent has released the next batch of {@code stream}, and no holder is found.
+   * Returns whether a server has released the next batch of {@code stream}, and no holder is found.
    */
   public boolean isReleased(StreamState stream) {
     return fetcher.hasFetch(stream, StreamFetch::isReleased);
   }
 
   public boolean isRelay() {
-    return replicationSender.isSending();
+    return replicationSender.isSending() || backlog.isSending();
   }
 
   private void updateWatches() {
@@ -298,48 +316,61 @@ public final class Replicator {
     fetcher.applyEvent(holding.stream(), fetch -> fetch.onHolding(holder, holding));
   }
 
-  /** Takes the next batch of {@code stream}. */
-  private void receive(StreamState stream, ReserveGate.Arrival arrival) {
-    BatchHeader header = arrival.batch().header();
-    // A side stream's dependencies come from a client and may not exist.
-    if (!header.sideStream()) {
-      requestDependencies(header);
-    }
-    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
-      admit(stream, arrival);
-      return;
-    }
-    stream.describeOrigin(header);
-    streams.advanceKnown(stream, header.computeLastSequence());
-    if (!gate.offer(stream, arrival)) {
+  private void receiveLive(StreamState stream, ReserveGate.Arrival arrival) {
+    if (!receive(stream, arrival)) {
       fetcher.suspend(stream, arrival.batch());
     }
   }
 
-  private void admit(StreamState stream, ReserveGate.Arrival arrival) {
-    gate.recordAdmission(stream, arrival);
-    append(stream, arrival.batch(), arrival.parent(), arrival.backlog());
+  /** Takes the next batch of {@code stream}. Returns false if neither log nor memory has space. */
+  private boolean receive(StreamState stream, ReserveGate.Arrival arrival) {
+    BatchHeader header = arrival.batch().header();
+    requestDependencies(header);
+    if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
+      admit(stream, arrival);
+      return true;
+    }
+    stream.describeOrigin(header);
+    streams.advanceKnown(stream, header.computeLastSequence());
+    return gate.offer(stream, arrival);
   }
 
-  private void append(StreamState stream, Batch batch, @Nullable Peer parent, boolean backlog) {
+  private void admit(StreamState stream, ReserveGate.Arrival arrival) {
+    gate.recordAdmission(stream, arrival);
+    append(stream, arrival);
+  }
+
+  private void append(StreamState stream, ReserveGate.Arrival arrival) {
+    context.getLog().appendBatch(arrival.batch());
+    onAppended(stream, arrival);
+  }
+
+  /** Notes the next batch of {@code stream}, which is now in the log. */
+  private void onAppended(StreamState stream, ReserveGate.Arrival arrival) {
+    Batch batch = arrival.batch();
     BatchHeader header = batch.header();
     long lastSequence = header.computeLastSequence();
-    context.getLog().appendBatch(batch);
+    int backlogBytes = arrival.backlog() ? batch.bytes().size() : 0;
     stream.describe(header);
     streams.advanceReceived(stream, lastSequence);
     StreamFetch fetch = fetcher.activate(stream);
-    deliverer.add(stream, batch, backlog && !fetch.wasLiveRecently());
-    replicationSender.onAppended(stream, batch, backlog);
+    deliverer.add(stream, batch, arrival.backlog() && !fetch.wasLiveRecently());
+    replicationSender.onAppended(stream, batch, arrival.backlog());
+    backlog.onAppended(stream);
     inventorySender.assignVersion(stream);
     // Backlog follows a heal, after which this server may be another site's only source.
-    if (fetcher.isIdle(stream) || (backlog && fetch.getRequest().getIdleDuration() > SECOND)) {
-      inventorySender.announce(
-          stream, parent == null || !fetch.getRequest().hasLocalParent(), true);
+    if (fetcher.isIdle(stream)
+        || (arrival.backlog() && fetch.getRequest().getIdleDuration() > SECOND)) {
+      inventorySender.announce(stream, !fetch.getRequest().hasLocalParent(), true);
     }
-    fetcher.recordAppend(fetch, batch, backlog);
-    boolean custodian = !backlog && header.custodians().contains(context.getSelfId());
+    fetcher.recordAppend(fetch, batch, arrival.backlog());
+    boolean custodian =
+        header.custodians().contains(context.getSelfId())
+            && (!arrival.backlog() || lastSequence > stream.getCommitted());
+    unsyncedBacklogBytes += backlogBytes;
     syncQueue.runWhenDurable(
         () -> {
+          unsyncedBacklogBytes -= backlogBytes;
           stream.advanceDurable(lastSequence);
           syncedStreams.add(stream);
           if (custodian) {
@@ -350,6 +381,10 @@ public final class Replicator {
   }
 
   private void requestDependencies(BatchHeader header) {
+    // A side stream's dependencies come from a client and may not exist.
+    if (header.sideStream()) {
+      return;
+    }
     header
         .dependencies()
         .forEach(
@@ -375,13 +410,15 @@ public final class Replicator {
   private void rerouteBlocker(StreamFetch liveFetch) {
     StreamState blocked = liveFetch.getStream();
     long heldMicros = deliverer.getHeldMicros(blocked);
+    Peer link = links.findSiteLink(blocked.getSite());
     if (heldMicros > ParentSelector.LIVE_LEAD_MICROS
+        && link != null
         && !blocked.isSideStream()
-        && !liveFetch.getRequest().isBacklog()
+        && !liveFetch.isFetchingRanges()
         && deliverer.findRootBlockReason(blocked.getId())
             instanceof DeliveryRule.MissingDependency missing) {
       fetcher.applyEvent(
-          missing.stream(), fetch -> fetch.onDependentHeld(blocked.getSite(), heldMicros));
+          missing.stream(), fetch -> fetch.onDependentHeld(link, missing.sequence(), heldMicros));
     }
   }
 
@@ -389,5 +426,77 @@ public final class Replicator {
     recordSecondCopy(peer, stream, durable);
     custodyPusher.recordCopy(peer.getId(), stream, durable);
     copyListener.onCopy(peer.getId(), stream, custodySequence);
+  }
+
+  /** Backlog goes to a bulk segment, unless it has to wait at the gate or is urgent. */
+  private final class BacklogSink implements BatchSink {
+    /** The end of the batches that the log has queued, for each stream that has any. */
+    private final Map<StreamState, Long> queuedSequences = new HashMap<>();
+
+    @Override
+    public long getNextSequence(StreamState stream) {
+      return Math.max(gate.getNextSequence(stream), queuedSequences.getOrDefault(stream, 0L) + 1);
+    }
+
+    @Override
+    public boolean offer(StreamState stream, Batch batch, boolean urgent) {
+      ReserveGate.Arrival arrival = new ReserveGate.Arrival(batch, !urgent);
+      if (urgent || gate.hasWaiting(stream) || !gate.isAdmissible(stream, arrival)) {
+        return !queuedSequences.containsKey(stream) && receive(stream, arrival);
+      }
+      BatchHeader header = batch.header();
+      long lastSequence = header.computeLastSequence();
+      requestDependencies(header);
+      gate.recordAdmission(stream, arrival);
+      queuedSequences.put(stream, lastSequence);
+      context
+          .getLog()
+          .appendBacklog(
+              batch,
+              () -> {
+                queuedSequences.remove(stream, lastSequence);
+                // A pushed copy, a baseline or damage may have moved the received prefix.
+                if (header.firstSequence() == stream.getReceived() + 1) {
+                  onAppended(stream, arrival);
+                }
+              });
+      return true;
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+      return unsyncedBacklogBytes + context.getLog().getQueuedBacklogBytes();
+    }
+
+    @Override
+    public long computeCreditBytes(StreamState stream) {
+      return Math.min(fetcher.computeHoldableBytes(stream), gate.computeBacklogCreditBytes(stream));
+    }
+
+    @Override
+    public long getHeldBytes(StreamState stream) {
+      return deliverer.getHeldBytes(stream);
+    }
+
+    @Override
+    public void recordSecondCopy(Peer peer, long stream, long durable) {
+      Replicator.this.recordSecondCopy(peer, stream, durable);
+    }
+
+    @Override
+    public void onAvailable(StreamState stream, long sequence) {
+      fetcher.request(stream, sequence);
+    }
+
+    @Override
+    public void onDelegated(StreamState stream, long sequence) {
+      fetcher.requestQuietly(stream, sequence);
+      fetcher.applyEvent(stream.getId(), StreamFetch::onDelegated);
+    }
+
+    @Override
+    public void onCaughtUp(StreamState stream) {
+      fetcher.applyEvent(stream.getId(), StreamFetch::onCaughtUp);
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.meridel.core.replication;
 import io.meridel.core.Rule;
 import io.meridel.core.delivery.DeclaredLosses;
 import io.meridel.core.delivery.SiteBarriers;
-import io.meridel.core.link.Peer;
 import io.meridel.core.retention.BacklogAdmission;
 import io.meridel.core.retention.Budget;
 import io.meridel.core.retention.Custody;
@@ -39,8 +38,8 @@ public final class ReserveGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final long VISIT_INTERVAL = Context.SECOND / 2;
 
-  /** A batch with its parent. */
-  record Arrival(Peer parent, Batch batch, boolean backlog) {}
+  /** A transferred batch. No live traffic of this view waits for {@code backlog}. */
+  record Arrival(Batch batch, boolean backlog) {}
 
   /**
    * A stream's batches in memory. The first one's dependencies before {@code dependencyIndex} are

@@ -18,18 +18,15 @@ final class SearchResponder {
   private final StreamTable streams;
   private final Links links;
   private final Fetcher fetcher;
-  private final ReadLatency readLatency;
 
   /** The latest searches for released batches that this server has repeated in their own site. */
   private final ArrayDeque<ReplicationFrame.Locate> extendedSearches = new ArrayDeque<>();
 
-  SearchResponder(
-      Context context, StreamTable streams, Links links, Fetcher fetcher, ReadLatency readLatency) {
+  SearchResponder(Context context, StreamTable streams, Links links, Fetcher fetcher) {
     this.context = context;
     this.streams = streams;
     this.links = links;
     this.fetcher = fetcher;
-    this.readLatency = readLatency;
   }
 
   void onLocate(Peer sender, ReplicationFrame.Locate locate) {
@@ -39,7 +36,7 @@ final class SearchResponder {
         stream != null
             && sequence <= stream.getReceived()
             && context.getLog().findBatch(locate.stream(), sequence) != null;
-    if (locate.relay() && (!stored || readLatency.isSlow())) {
+    if (locate.relay() && !stored) {
       PeerFrame relayed =
           new ReplicationFrame.Locate(locate.stream(), sequence, locate.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
@@ -64,8 +61,7 @@ final class SearchResponder {
               stream.getReceived(),
               stream.getDurable(),
               stream.getCustodySequence(),
-              fetcher.getRoute(stream),
-              readLatency.isSlow()));
+              fetcher.getRoute(stream)));
     }
   }
 

@@ -3,19 +3,17 @@ package io.meridel.core.replication;
 import static io.meridel.core.runtime.Context.SECOND;
 
 import io.meridel.core.link.Links;
-import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * Asks the neighbours who has a stream's next batch: first this site and the likely ones, then all,
- * with exponential backoff. The rate of unanswered searches is bounded for the whole server.
+ * Asks the neighbours who has a stream's next batch: first this site, then all, with exponential
+ * backoff. The rate of unanswered searches is bounded for the whole server.
  */
 final class Searches {
   private static final int MAX_UNANSWERED = 16;
@@ -41,7 +39,7 @@ final class Searches {
   /**
    * Sends an attempt if one is due. {@code offered} is whether some holder is probably reachable.
    */
-  void search(StreamState stream, List<String> likelySites, boolean offered) {
+  void search(StreamState stream, boolean offered) {
     Search search = searches.computeIfAbsent(stream, _ -> new Search());
     long interval =
         Math.min(
@@ -55,10 +53,8 @@ final class Searches {
       return;
     }
     links.getLiveSitePeers().forEach(peer -> peer.send(createLocate(stream, false)));
-    for (Peer link : links.getSiteLinks()) {
-      if (search.attemptCount > 0 || likelySites.contains(link.getInfo().site())) {
-        link.send(createLocate(stream, true));
-      }
+    if (search.attemptCount > 0) {
+      links.getSiteLinks().forEach(link -> link.send(createLocate(stream, true)));
     }
     search.attemptCount++;
     search.sequence = stream.getReceived() + 1;

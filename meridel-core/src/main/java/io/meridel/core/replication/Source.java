@@ -1,7 +1,9 @@
 package io.meridel.core.replication;
 
+import io.meridel.core.backlog.HolderPath;
 import io.meridel.core.link.Peer;
 import io.meridel.wire.Ids;
+import java.util.List;
 
 /**
  * A path on which a stream can be fetched.
@@ -16,6 +18,10 @@ record Source(Peer peer, long upstream) {
 
   boolean isForwarded() {
     return upstream != Ids.NONE;
+  }
+
+  HolderPath toHolderPath() {
+    return new HolderPath(peer, isForwarded() ? List.of(upstream) : List.of());
   }
 
   /** Returns whether the batches cross a wide-area link. */

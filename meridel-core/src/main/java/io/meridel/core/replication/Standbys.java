@@ -1,12 +1,11 @@
 package io.meridel.core.replication;
 
-import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +43,6 @@ final class Standbys {
     }
   }
 
-  /** Notes the path through {@code relay} to the upstream server of {@code progress}. */
-  void recordUpstream(Peer relay, StreamProgress progress) {
-    long received = stream.getReceived();
-    // A relay in another site fetches the same batches for itself, so its link would carry them
-    // twice. That pays only if it is further behind this server than this one is behind the source.
-    boolean useful =
-        relay.isLocal() || received - progress.received() >= progress.upstreamReceived() - received;
-    recordProgress(
-        new Source(relay, progress.upstream()), useful ? progress.upstreamReceived() : 0);
-  }
-
   void removeIf(Predicate<Source> condition) {
     leads.keySet().removeIf(condition);
   }
@@ -89,6 +77,11 @@ final class Standbys {
       }
     }
     return best == null ? null : best.getKey();
+  }
+
+  /** Visits each source with the prefix that it has. */
+  void forEach(ObjLongConsumer<Source> visitor) {
+    leads.forEach((source, lead) -> visitor.accept(source, lead.getSequence()));
   }
 
   boolean isAnyAhead() {

@@ -2,6 +2,7 @@ package io.meridel.core.replication;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import io.meridel.core.backlog.Backlog;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -9,12 +10,14 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The fetch of one stream: its request, its standbys, and the search for a batch that none has. */
+/**
+ * The fetch of one stream: its request, its standbys, and the search for a batch that none has. It
+ * has no request while the {@link Backlog} fetches the stream.
+ */
 final class StreamFetch {
   /** A complete stream's request ends after this long without a batch. */
   static final long IDLE_TIMEOUT_MICROS = 10 * SECOND;
@@ -28,7 +31,9 @@ final class StreamFetch {
   private final Standbys standbys;
   private final ParentSelector selector;
   private final Searches searches;
+  private final Backlog backlog;
   private Route route = Route.TREE;
+  private Route polledRoute = Route.TREE;
 
   /** When the stream last advanced, or began to lack a batch. */
   private long activeAt;
@@ -37,10 +42,7 @@ final class StreamFetch {
   private long offeredAt;
   private long requiredAt;
 
-  /** A batch that a parent had received and no longer has. Prefixes do not show who has it. */
-  private long releasedSequence;
-
-  private String releasingSite = "";
+  private long caughtUpAt;
   private @Nullable BooleanSupplier resumeCondition;
 
   StreamFetch(
@@ -49,15 +51,15 @@ final class StreamFetch {
       StreamState stream,
       Searches searches,
       SiteQueues siteQueues,
-      LinkRates linkRates,
+      Backlog backlog,
       int windowBytes) {
     this.context = context;
     this.stream = stream;
     this.searches = searches;
+    this.backlog = backlog;
     this.request = new FetchRequest(context, stream, windowBytes);
     this.standbys = new Standbys(context, stream);
-    this.selector =
-        new ParentSelector(context, links, stream, request, standbys, siteQueues, linkRates);
+    this.selector = new ParentSelector(context, links, stream, request, standbys, siteQueues);
     this.activeAt = context.getNow();
   }
 
@@ -75,6 +77,13 @@ final class StreamFetch {
 
   Route getRoute() {
     return route;
+  }
+
+  /** Returns whether the route has changed since the previous call. */
+  boolean pollRouteChange() {
+    boolean changed = route != polledRoute;
+    polledRoute = route;
+    return changed;
   }
 
   boolean isGateway() {
@@ -102,25 +111,21 @@ final class StreamFetch {
     return context.getAge(liveAppendedAt) < SECOND;
   }
 
-  boolean isMissingBacklog() {
-    return request.isBacklog() && isIncomplete();
-  }
-
-  /** Returns whether backlog is missing, and is arriving unless the window is closed. */
-  boolean isReceivingBacklog() {
-    return isMissingBacklog() && request.getIdleDuration() < ParentSelector.BACKLOG_STALL_MICROS;
+  boolean isFetchingRanges() {
+    return route == Route.RANGES;
   }
 
   /** Returns whether a reachable server has lately had missing data. */
   boolean isOffered() {
     return context.getAge(offeredAt) < OFFER_VALIDITY_MICROS
-        || request.isParentAhead()
-        || (!isReleased() && standbys.isAnyAhead());
+        || (isFetchingRanges()
+            ? backlog.hasHolder(stream)
+            : request.isParentAhead() || standbys.isAnyAhead());
   }
 
   /** Returns whether some neighbour is expected to supply the next batch. */
   boolean hasSupplier() {
-    return !isReleased() && !needsSearch();
+    return isFetchingRanges() ? backlog.hasHolder(stream) : !needsSearch();
   }
 
   /** Returns whether nobody has offered or needed the missing data for some time. */
@@ -141,16 +146,44 @@ final class StreamFetch {
     requiredAt = context.getNow();
   }
 
-  /** Notes that a live batch of {@code site} has waited for this stream for {@code heldMicros}. */
-  void onDependentHeld(String site, long heldMicros) {
-    if (!isReleased()) {
-      selector.moveToDependentSite(site, heldMicros);
+  /**
+   * Notes that a live batch of {@code link}'s site has waited {@code heldMicros} for {@code
+   * sequence}.
+   */
+  void onDependentHeld(Peer link, long sequence, long heldMicros) {
+    if (isFetchingRanges()) {
+      backlog.onDependentHeld(stream, link, sequence);
+    } else {
+      selector.moveToDependentSite(link, heldMicros);
     }
   }
 
-  void recordAppend(Batch batch, boolean backlog) {
+  /** Notes that {@code source} has the prefix {@code sequence}. */
+  void recordProgress(Source source, long sequence) {
+    standbys.recordProgress(source, sequence);
+    if (isFetchingRanges()) {
+      backlog.recordPrefix(stream, source.toHolderPath(), sequence);
+    }
+  }
+
+  /** Fetches the ranges that a site peer has delegated, unless they are about to arrive live. */
+  void onDelegated() {
+    if (context.getAge(caughtUpAt) > SECOND + 2 * request.getParentRoundTrip()) {
+      joinRangeFetch();
+    }
+  }
+
+  void onCaughtUp() {
+    caughtUpAt = context.getNow();
+    activeAt = context.getNow();
+    route = Route.NONE;
+  }
+
+  void recordAppend(Batch batch, boolean isBacklog) {
     // A side stream is live only if it is delivered as it arrives.
-    if (!backlog && (!stream.isSideStream() || stream.getDeliveryAppended() > 0)) {
+    if (!isBacklog
+        && !isFetchingRanges()
+        && (!stream.isSideStream() || stream.getDeliveryAppended() > 0)) {
       liveAppendedAt = context.getNow();
     }
     request.recordAppend(batch);
@@ -182,12 +215,12 @@ final class StreamFetch {
 
   void onHolding(Peer holder, ReplicationFrame.Holding holding) {
     if (holding.available()) {
-      Source source = Source.createDirect(holder);
-      standbys.recordProgress(source, holding.received());
-      if (isReleased() && holding.received() >= holding.sequence()) {
-        onFound(source, holding.sequence());
+      recordProgress(Source.createDirect(holder), holding.received());
+      if (!isFetchingRanges()) {
+        selector.onHolding(holder, holding);
       }
-      selector.onHolding(holder, holding);
+    } else if (searches.isSearching(stream, holding.sequence()) && isIncomplete()) {
+      startRangeFetch();
     }
   }
 
@@ -195,7 +228,6 @@ final class StreamFetch {
   void onFound(Source source, long sequence) {
     if (searches.isSearching(stream, sequence)) {
       searches.cancel(stream);
-      releasedSequence = 0;
       selector.moveTo(source);
     }
   }
@@ -208,7 +240,7 @@ final class StreamFetch {
 
   /** Returns the longest time until the next {@link #updateRoute}. */
   long computeTimerInterval() {
-    if (!isIncomplete()) {
+    if (!isIncomplete() || isFetchingRanges()) {
       return SECOND;
     }
     return request.getSource() == null && isOffered()
@@ -218,7 +250,10 @@ final class StreamFetch {
 
   /** Returns whether the stream is complete and idle. */
   boolean isFinished() {
-    return !isIncomplete() && !lacksSecondCopy() && context.getAge(activeAt) > IDLE_TIMEOUT_MICROS;
+    return !isIncomplete()
+        && !isFetchingRanges()
+        && !lacksSecondCopy()
+        && context.getAge(activeAt) > IDLE_TIMEOUT_MICROS;
   }
 
   void close() {
@@ -231,6 +266,15 @@ final class StreamFetch {
   void updateRoute() {
     // An adopted baseline moves the received prefix with no arrival.
     request.getReorderBuffer().dropBefore(stream.getReceived() + 1);
+    if (request.isExhausted() && isIncomplete()) {
+      offeredAt = context.getNow();
+      startRangeFetch();
+    } else if (request.getParentRoute() == Route.RANGES && !request.isParentAhead()) {
+      joinRangeFetch();
+    }
+    if (isFetchingRanges()) {
+      return;
+    }
     if (resumeCondition != null && !resumeCondition.getAsBoolean()) {
       route = Route.NONE;
       return;
@@ -239,9 +283,6 @@ final class StreamFetch {
     request.cancelIfParentFailed();
     Source source = request.getSource();
     if (source != null && request.isExhausted()) {
-      releasedSequence = stream.getReceived() + 1;
-      releasingSite = source.isRemote() ? source.peer().getInfo().site() : "";
-      offeredAt = context.getNow();
       request.cancel();
     } else if (source != null) {
       source.peer().requireFastPings();
@@ -250,37 +291,46 @@ final class StreamFetch {
       if (isIncomplete() || wasLiveRecently() || request.getSource() == null) {
         selector.updateTree();
       }
-      if (!isReleased()) {
-        selector.selectParent(isLive() && !request.isBacklog());
-        if (!selector.isQueued()) {
-          request.retryIfStalled();
-        }
+      selector.selectParent(isLive());
+      if (!selector.isQueued()) {
+        request.retryIfStalled();
       }
       route = Objects.requireNonNullElse(selector.computeRoute(), route);
     } else {
       route = Route.TREE;
     }
-    if (isReleased()) {
-      searches.search(
-          stream,
-          isGateway() || !releasingSite.isEmpty()
-              ? List.of(stream.getSite(), releasingSite)
-              : List.of(),
-          isOffered());
-    } else if (source != null
-        && request.isParentSlow()
-        && !source.peer().isLocal()
-        && !source.isForwarded()) {
-      searches.search(stream, List.of(source.peer().getInfo().site()), false);
-    } else if (needsSearch()) {
-      searches.search(stream, List.of(), isOffered());
+    if (needsSearch()) {
+      searches.search(stream, isOffered());
     } else {
       searches.cancel(stream);
     }
   }
 
+  /** Returns whether a server has released the next batch, and no holder is found. */
   boolean isReleased() {
-    return releasedSequence == stream.getReceived() + 1 && isIncomplete();
+    return backlog.isScattered(stream) && !backlog.hasHolder(stream);
+  }
+
+  private void joinRangeFetch() {
+    if (isIncomplete() && !wasLiveRecently()) {
+      startRangeFetch();
+    }
+  }
+
+  private void startRangeFetch() {
+    if (isFetchingRanges()) {
+      return;
+    }
+    Source parent = request.getSource();
+    if (parent != null) {
+      standbys.recordProgress(parent, request.getOffered());
+    }
+    close();
+    resumeCondition = null;
+    route = Route.RANGES;
+    backlog.start(stream);
+    standbys.forEach(
+        (source, sequence) -> backlog.recordPrefix(stream, source.toHolderPath(), sequence));
   }
 
   /** Inventories omit stable streams, which a server with an empty or damaged log still needs. */

@@ -92,6 +92,13 @@ public final class RangeSet {
     return floor != null && floor.getValue() >= range.lastSequence();
   }
 
+  /** Returns the first sequence number from {@code sequence} on that the set lacks. */
+  public long findFirstAbsent(long stream, long sequence) {
+    NavigableMap<Long, Long> ranges = rangesByStream.get(stream);
+    Map.Entry<Long, Long> floor = ranges == null ? null : ranges.floorEntry(sequence);
+    return floor == null ? sequence : Math.max(sequence, floor.getValue() + 1);
+  }
+
   /** Returns the ranges, ascending by stream and sequence number. */
   public List<StreamRange> listRanges() {
     return streamRanges().toList();

@@ -2,7 +2,6 @@ package io.meridel.core.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.link.Peer;
 import io.meridel.core.log.LogFixture;
 import io.meridel.wire.Batch;
 import io.meridel.wire.SharedBuffer;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 class ReorderBufferTest {
   private static final int BATCH_BYTES = 100;
 
-  private final Peer parent = new LinkFixture().getPeer("b-1");
   private final ReorderBuffer buffer = new ReorderBuffer();
   private final List<CountedBuffer> allocatedBuffers = new ArrayList<>();
   private final List<Long> polledSequences = new ArrayList<>();
@@ -80,7 +78,7 @@ class ReorderBufferTest {
     CountedBuffer bytes = new CountedBuffer();
     allocatedBuffers.add(bytes);
     Batch batch = new Batch(LogFixture.createBatch(1, sequence, 1, 0).header(), bytes);
-    buffer.add(new ReserveGate.Arrival(parent, batch, false), windowBytes);
+    buffer.add(new ReserveGate.Arrival(batch, false), windowBytes);
     bytes.release();
   }
 

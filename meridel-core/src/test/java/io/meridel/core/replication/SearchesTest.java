@@ -17,24 +17,24 @@ class SearchesTest {
   private final StreamState stream = fixture.streams.get(1);
 
   @Test
-  void firstAttemptAsksOwnAndLikelySitesAndSecondAsksAll() {
-    fixture.runFor(300 * MILLISECOND, () -> searches.search(stream, List.of("c"), false));
+  void firstAttemptAsksOwnSiteAndSecondAsksAll() {
+    fixture.runFor(300 * MILLISECOND, () -> searches.search(stream, false));
 
     assertThat(fixture.sentFrames)
         .extracting(LinkFixture.SentFrame::receiver)
-        .containsExactly("a-2", "a-3", "c-1", "a-2", "a-3", "b-1", "c-1");
+        .containsExactly("a-2", "a-3", "a-2", "a-3", "b-1", "c-1");
   }
 
   @Test
   void intervalDoublesUpToFiveSeconds() {
-    fixture.runFor(20 * SECOND, () -> searches.search(stream, List.of(), false));
+    fixture.runFor(20 * SECOND, () -> searches.search(stream, false));
 
     assertThat(listIntervalMillis()).containsExactly(260L, 500L, 1000L, 2000L, 4000L, 5000L, 5000L);
   }
 
   @Test
   void intervalDoublesUpToOneSecondIfSomeHolderIsReachable() {
-    fixture.runFor(4 * SECOND, () -> searches.search(stream, List.of(), true));
+    fixture.runFor(4 * SECOND, () -> searches.search(stream, true));
 
     assertThat(listIntervalMillis()).containsExactly(260L, 500L, 1000L, 1000L, 1000L);
   }
@@ -43,7 +43,7 @@ class SearchesTest {
   void stepToManyStreamsIsRateLimitedUntilAnswersArrive() {
     List<StreamState> streams =
         LongStream.rangeClosed(1, 1000).mapToObj(fixture.streams::get).toList();
-    Runnable searchAll = () -> streams.forEach(next -> searches.search(next, List.of(), true));
+    Runnable searchAll = () -> streams.forEach(next -> searches.search(next, true));
 
     fixture.runFor(200 * MILLISECOND, searchAll);
     assertThat(listAttemptTimes()).hasSize(16);

@@ -15,6 +15,9 @@ public record LocalConfig(
     ServerConfig server,
     Settings settings,
     Path baseDirectory) {
+  private static final long BACKLOG_BYTES_PER_CORE = 48 << 20;
+  private static final long MAX_BACKLOG_BYTES = 1 << 30;
+
   public static LocalConfig read(Path clusterFile, String serverId) {
     return ClusterConfig.read(clusterFile)
         .select(serverId, clusterFile.toAbsolutePath().resolveSibling(""));
@@ -69,6 +72,14 @@ public record LocalConfig(
         new NodeConfig.Host(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
-            new AddedServersFile(this).isClusterFileOutdated()));
+            new AddedServersFile(this).isClusterFileOutdated(),
+            computeBacklogMemoryBytes()));
+  }
+
+  /** The cores bound the rate of a merge. The maximum heap size stands for the host's memory. */
+  private long computeBacklogMemoryBytes() {
+    return Math.min(
+        settings.cores() * BACKLOG_BYTES_PER_CORE,
+        Math.min(MAX_BACKLOG_BYTES, Runtime.getRuntime().maxMemory() / 2));
   }
 }

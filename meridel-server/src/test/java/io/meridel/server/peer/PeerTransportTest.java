@@ -118,7 +118,7 @@ class PeerTransportTest {
         List<PeerFrame> frames = new ArrayList<>();
         for (int index = 0; index < 30; index++) {
           Batch batch = TransportFixture.createBatch(1, random.nextInt(1 << random.nextInt(22)));
-          frames.add(new ReplicationFrame.Transfer(index, false, batch));
+          frames.add(new ReplicationFrame.Transfer(index, batch));
           expected.add("a:" + index);
         }
         sender.loop.execute(
@@ -288,7 +288,7 @@ class PeerTransportTest {
         output);
     encoder.encode(
         PeerFrame.CODEC,
-        new ReplicationFrame.Transfer(1, false, TransportFixture.createBatch(1, 20)),
+        new ReplicationFrame.Transfer(1, TransportFixture.createBatch(1, 20)),
         output);
     return ByteBufUtil.getBytes(stream);
   }

@@ -114,8 +114,7 @@ final class TransportFixture implements AutoCloseable {
   }
 
   void send(ServerInfo peer, Lane lane, long requestId, Batch batch) {
-    loop.execute(
-        () -> transport.send(peer, lane, new ReplicationFrame.Transfer(requestId, false, batch)));
+    loop.execute(() -> transport.send(peer, lane, new ReplicationFrame.Transfer(requestId, batch)));
   }
 
   void send(ServerInfo peer, long requestId) {

@@ -1,6 +1,10 @@
 package io.meridel.testing.simulation;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.peer.PeerFrame;
+import io.meridel.wire.peer.RangeFrame;
+import io.meridel.wire.peer.ReplicationFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
@@ -81,11 +85,23 @@ public final class SimulatedNetwork {
   }
 
   boolean isDropped(SimulatedServer receiver, PeerFrame frame) {
-    return dropRule.test(receiver, frame);
+    return expandFrame(frame).stream().anyMatch(part -> dropRule.test(receiver, part));
   }
 
   void observeArrival(SimulatedServer receiver, PeerFrame frame) {
-    arrivalObserver.accept(receiver, frame);
+    expandFrame(frame).forEach(part -> arrivalObserver.accept(receiver, part));
+  }
+
+  /** Rules and observers see each batch of a range as a transfer too, so one covers both paths. */
+  private static List<PeerFrame> expandFrame(PeerFrame frame) {
+    if (!(frame instanceof RangeFrame.Answer answer)) {
+      return List.of(frame);
+    }
+    List<PeerFrame> frames = new ArrayList<>(List.of(frame));
+    for (Batch batch : answer.batches().list()) {
+      frames.add(new ReplicationFrame.Transfer(answer.requestId(), batch));
+    }
+    return frames;
   }
 
   /** Changes the capacity of both directions between the sites of two servers. */

@@ -59,8 +59,13 @@ class BadDiskScenarioTest {
 
     Runnable healLagging = scenario.network.cut(List.of(origin), List.of(lagging));
     heal.run();
-    scenario.waitForDelivery(client.getMessages().getLast(), List.of(lagging), 20 * SECOND);
-    assertThat(source.getStatus().log().repairedCount()).isPositive();
+    scenario.simulation.waitUntil(
+        "the source is repaired and the lagging server has all messages",
+        20 * SECOND,
+        () ->
+            source.getStatus().log().repairedCount() > 0
+                && scenario.hasReceived(
+                    scenario.getSubscriber(lagging), client.getMessages().getLast()));
     healLagging.run();
     scenario.finish();
   }

@@ -233,7 +233,6 @@ class DelayBoundScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(bug = "K29", message = "no recovery in \\d+ s: site1-1 has delivered")
   void clusterWithSlowDisksAndTinyCachesRecoversFromASplit(boolean pacedMerges) {
     checkRecoveryWithSlowDisks(pacedMerges, 8 << 10);
   }

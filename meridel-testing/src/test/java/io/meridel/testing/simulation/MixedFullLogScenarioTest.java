@@ -55,6 +55,8 @@ class MixedFullLogScenarioTest {
 
     assertThat(senders.getFirst().getStatus().heldCount()).isEqualTo(20);
     for (SimulatedServer sender : senders) {
+      // A restart ends a refusal whose pinned bytes had fallen just below the limit.
+      RetentionScenarioTest.publishUntilFull(scenario, sender);
       assertThat(sender.getStatus().refusalReason()).as(sender.getName()).isEqualTo("budget_full");
       assertThat(sender.getStatus().log().pinnedBy()).anyMatch(name -> name.startsWith("server "));
     }

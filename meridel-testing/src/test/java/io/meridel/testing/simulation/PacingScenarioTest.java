@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.wire.peer.RangeFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class PacingScenarioTest {
     int[] backlogFrameCount = {0};
     scenario.network.setArrivalObserver(
         (_, frame) -> {
-          if (frame instanceof ReplicationFrame.Transfer transfer && transfer.backlog()) {
+          if (frame instanceof RangeFrame.Answer) {
             backlogFrameCount[0]++;
           }
         });

@@ -117,7 +117,7 @@ class ReroutingScenarioTest {
     scenario.network.setCapacity(scenario.getServer("site2-1"), relay, 500_000);
     Runnable healThirdSite = scenario.isolate(simulation.getSite(3));
     List<SimulatedClient> clients = List.of(scenario.startTraffic(origin, 25, 1, 8000));
-    scenario.runFor(12 * SECOND);
+    scenario.runFor(18 * SECOND);
     SentMessage lastBeforeCut = clients.getFirst().getMessages().getLast();
     healThirdSite.run();
     Runnable heal = scenario.network.cut(simulation.getSite(1), simulation.getSite(2));
@@ -472,7 +472,7 @@ class ReroutingScenarioTest {
     token.forEach(
         (stream, sequence) -> {
           PeerFrame credit =
-              new ReplicationFrame.Credit(stream, 1, sequence + 1, sequence + 1, 0, 0, 0, true);
+              new ReplicationFrame.Credit(stream, 1, sequence + 1, sequence + 1, 0, true);
           Scenario.injectFrame(servers.getFirst(), servers.getLast(), credit);
           Scenario.injectFrame(servers.getLast(), servers.getFirst(), credit);
         });

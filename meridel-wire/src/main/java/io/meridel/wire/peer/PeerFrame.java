@@ -10,6 +10,7 @@ public sealed interface PeerFrame
         CustodyFrame,
         LinkFrame,
         MembershipFrame,
+        RangeFrame,
         RepairFrame,
         ReplicationFrame,
         RetainedFrame,

@@ -6,7 +6,7 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
 import java.util.List;
 
-/** A frame that locates a stream or moves its batches from a parent to a child. */
+/** A frame that locates a stream or moves its live batches from a parent to a child. */
 public sealed interface ReplicationFrame extends PeerFrame {
   /** How a server receives a stream. */
   enum Route {
@@ -15,7 +15,9 @@ public sealed interface ReplicationFrame extends PeerFrame {
     /** Its chain of parents leaves the relay tree, and so may pass through any server. */
     DETOUR,
     /** It lacks nothing, or its chain of parents follows the relay tree to the root. */
-    TREE
+    TREE,
+    /** It has no parent, because it fetches the stream's backlog as ranges. */
+    RANGES
   }
 
   /** A frame that belongs to one request for one stream. */
@@ -31,7 +33,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
    * @param requestId that of a {@link Fetch}, or 0 if a sequencer sends the batch to a custodian
    */
   @Tag(1)
-  record Transfer(long requestId, boolean backlog, Batch batch)
+  record Transfer(long requestId, Batch batch)
       implements ReplicationFrame, RequestFrame, Unordered {
     @Override
     public long stream() {
@@ -70,8 +72,6 @@ public sealed interface ReplicationFrame extends PeerFrame {
    *
    * @param custodySequence the part of {@code durable} in which the child accepts the custody that
    *     headers assign
-   * @param waiting the last sequence number that waits in memory for the child's log, or 0
-   * @param leadMillis how far the stream's backlog is ahead of the child's slowest stream
    * @param forwarded whether the progress is not the sender's own, and so proves no copy there
    */
   @Tag(4)
@@ -80,9 +80,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long requestId,
       long durable,
       long custodySequence,
-      long waiting,
       int windowBytes,
-      int leadMillis,
       boolean forwarded)
       implements ReplicationFrame, RequestFrame {}
 
@@ -90,17 +88,10 @@ public sealed interface ReplicationFrame extends PeerFrame {
    * The parent's progress.
    *
    * @param acknowledged the prefix that two custodians each have confirmed, as far as it knows
-   * @param slow whether its disk has lately been slow to read batches for children
    */
   @Tag(5)
   record Offer(
-      long stream,
-      long requestId,
-      long received,
-      long durable,
-      long acknowledged,
-      Route route,
-      boolean slow)
+      long stream, long requestId, long received, long durable, long acknowledged, Route route)
       implements ReplicationFrame, RequestFrame {}
 
   /** Asks again for batches of a request that later ones have overtaken. */
@@ -115,7 +106,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
   /**
    * The parent ends a request.
    *
-   * @param missingSequence the first batch that it has released or cannot read, or 0 if it no
+   * @param missingSequence the first batch that is backlog or that it cannot read, or 0 if it no
    *     longer knows the request. Earlier batches may still be in flight.
    */
   @Tag(7)
@@ -143,8 +134,7 @@ public sealed interface ReplicationFrame extends PeerFrame {
       long received,
       long durable,
       long custodySequence,
-      Route route,
-      boolean slow)
+      Route route)
       implements ReplicationFrame {}
 
   /** Returns to {@code requester} over the path of its relayed {@link Locate}. */

@@ -1,4 +1,4 @@
-package io.meridel.core.replication;
+package io.meridel.core.backlog;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,13 +26,8 @@ final class LinkControllerTest {
   private final class Sender {
     final LinkController controller = new LinkController(false);
     final ArrayDeque<Transfer> inFlight = new ArrayDeque<>();
-    final int leadMillis;
     long nextSendAt;
     long acknowledgedBytes;
-
-    Sender(int leadMillis) {
-      this.leadMillis = leadMillis;
-    }
 
     void runStep(double bytesPerSecond) {
       while (!inFlight.isEmpty() && inFlight.element().acknowledgedAt() <= now) {
@@ -41,7 +35,7 @@ final class LinkControllerTest {
         acknowledgedBytes += BATCH_BYTES;
         controller.update(
             now,
-            new LinkController.Acknowledgement(BATCH_BYTES, now - batch.sentAt(), leadMillis),
+            new LinkController.Arrival(BATCH_BYTES, now - batch.sentAt()),
             batch.delayMicros(),
             ROUND_TRIP_MICROS + batch.delayMicros());
       }
@@ -61,7 +55,7 @@ final class LinkControllerTest {
   @ParameterizedTest
   @ValueSource(doubles = {25e6, 1e9})
   void followsLinkThatNarrowsAndRecovers(double capacity) {
-    List<Sender> senders = List.of(new Sender(0));
+    List<Sender> senders = List.of(new Sender());
 
     assertThat(runSeconds(3, capacity, senders).maxDelayMillis()).isLessThan(150);
     Response steady = runSeconds(10, capacity, senders);
@@ -72,18 +66,6 @@ final class LinkControllerTest {
     assertThat(runSeconds(2, capacity / 2, senders).maxDelayMillis()).isLessThan(60);
     runSeconds(1, capacity, senders);
     assertThat(runSeconds(2, capacity, senders).utilization()).isGreaterThan(0.95);
-  }
-
-  @Test
-  void senderWithLongLeadYieldsTheLink() {
-    Sender awaited = new Sender(0);
-    Sender ahead = new Sender(TransferLeadEstimator.LONG_LEAD_MILLIS);
-
-    runSeconds(2, 25e6, List.of(ahead));
-    ahead.acknowledgedBytes = 0;
-    assertThat(runSeconds(10, 25e6, List.of(awaited, ahead)).utilization()).isGreaterThan(0.9);
-
-    assertThat(awaited.acknowledgedBytes).isGreaterThan(3 * ahead.acknowledgedBytes);
   }
 
   private Response runSeconds(int seconds, double bytesPerSecond, List<Sender> senders) {

@@ -1,17 +1,14 @@
-package io.meridel.core.replication;
+package io.meridel.core.backlog;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 
 /**
- * Sizes one sender's backlog window by the queueing delay of its path. Several senders share a link
- * without knowing of each other, so its gains are lower than a {@code DelayController}'s, and a
- * stream with a long lead yields. See journal/backlog-flow-control.md.
+ * Sizes the window of one {@link LinkWindow} by the queueing delay of its path. See
+ * journal/backlog-flow-control.md.
  */
 final class LinkController {
   static final long TARGET_DELAY = 30 * MILLISECOND;
   static final long BUSY_DELAY = 12 * MILLISECOND;
-  private static final double YIELD_PER_LONG_LEAD = 0.1;
-  private static final double MAX_YIELD = 0.3;
   private static final double GAIN = 0.12;
   private static final double RECOVERY_GAIN = 0.15;
   private static final double MAX_DECREASE = 0.5;
@@ -33,8 +30,10 @@ final class LinkController {
   /** Above this, a queue would take too much of the second that live traffic has. */
   private static final long MAX_BASE_DELAY = 300 * MILLISECOND;
 
-  /** A batch of {@code length} bytes, whose stream has a lead of {@code leadMillis}. */
-  record Acknowledgement(int length, long latencyMicros, int leadMillis) {}
+  private static final long MAX_EXCESS_LATENCY = 500 * MILLISECOND;
+
+  /** An answer of {@code length} bytes, which arrived {@code latencyMicros} after its request. */
+  record Arrival(int length, long latencyMicros) {}
 
   private final long feedbackDelay;
   private double windowBytes = INITIAL_BYTES;
@@ -42,7 +41,7 @@ final class LinkController {
   private long limitedAt;
   private long congestedAt;
 
-  /** The delay that remains with the smallest window, and so is not this sender's queue. */
+  /** The delay that remains with the smallest window, and so is not backlog's queue. */
   private double baseDelay;
 
   private long updatedAt;
@@ -55,42 +54,35 @@ final class LinkController {
     return windowBytes;
   }
 
-  /** Notes that a batch waits for the window, which grows only then. */
+  /** Notes that a request waits for the window, which grows only then. */
   void markLimiting(long now) {
     limitedAt = now;
   }
 
   /** In one round trip the window moves a part of the way to the size that gives the target. */
-  void update(long now, Acknowledgement batch, long measuredDelay, long roundTrip) {
+  void update(long now, Arrival batch, long measuredDelay, long roundTrip) {
     updateBaseDelay(now, measuredDelay);
     long delay = Math.max(0, measuredDelay - (long) baseDelay);
     long latency = batch.latencyMicros();
-    int leadMillis = batch.leadMillis();
     peakBytes = Math.max(peakBytes, windowBytes);
     double change = GAIN * Math.clamp((double) (TARGET_DELAY - delay) / (roundTrip + 1), -1, 1);
     if (measuredDelay > TARGET_DELAY + BUSY_DELAY) {
-      // A full buffer hides how large the excess is. The rest of it waits in this server's socket.
+      // A full buffer hides how large the excess is. The rest of it waits in the sender's socket.
       double excess =
           Math.max(0, latency - roundTrip - 2 * (TARGET_DELAY + baseDelay)) / (latency + 1.0);
       change = Math.max(-MAX_DECREASE, change - excess);
     }
     if (delay > BUSY_DELAY) {
       congestedAt = now;
-      if (windowBytes > peakBytes / 16) {
-        change -=
-            Math.min(
-                MAX_YIELD,
-                YIELD_PER_LONG_LEAD * leadMillis / TransferLeadEstimator.LONG_LEAD_MILLIS);
-      }
-    } else if (leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS
-        && now - congestedAt > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
+    } else if (now - congestedAt > 4 * (Math.max(roundTrip, feedbackDelay) + TARGET_DELAY)) {
       change = Math.max(change, 1 - (double) delay / BUSY_DELAY);
     }
-    if (delay < TARGET_DELAY
-        && leadMillis < TransferLeadEstimator.LONG_LEAD_MILLIS / 4
-        && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
-      // Delivery waits for this stream, so it takes what the others yield.
+    if (delay < TARGET_DELAY && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
       change += RECOVERY_GAIN;
+    }
+    if (latency > 2 * (roundTrip + measuredDelay) + MAX_EXCESS_LATENCY) {
+      // The answers wait somewhere, and a larger window would only lengthen that queue.
+      change = Math.min(change, 0);
     }
     // On a short link, many windows pass before the next sample of the delay.
     change *=

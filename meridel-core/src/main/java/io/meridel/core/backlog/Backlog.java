@@ -1,0 +1,188 @@
+package io.meridel.core.backlog;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.SyncDelay;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.peer.RangeFrame;
+import java.util.Collection;
+
+/**
+ * Moves the batches that are too old for the relay trees, as ranges from many holders. See
+ * docs/routing.md.
+ */
+public final class Backlog {
+  private final StreamTable streams;
+  private final BatchSink sink;
+  private final BacklogCounters counters = new BacklogCounters();
+  private final BacklogFetcher fetcher;
+  private final RangeResponder responder;
+  private final HolderDirectory directory;
+
+  public Backlog(
+      Context context,
+      StreamTable streams,
+      Links links,
+      CurrentView view,
+      SyncDelay syncDelay,
+      BatchSink sink) {
+    this.streams = streams;
+    this.sink = sink;
+    FetchServices services =
+        new FetchServices(
+            context,
+            links,
+            sink,
+            new PathSelector(context, links, view),
+            new RequestTable(),
+            new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()),
+            counters);
+    this.directory = new HolderDirectory(context, streams, links);
+    this.fetcher = new BacklogFetcher(services, this::listDemands);
+    this.responder = new RangeResponder(services, syncDelay, directory, fetcher::find);
+  }
+
+  /** Fetches {@code stream} as ranges until {@link BatchSink#onCaughtUp}. */
+  public void start(StreamState stream) {
+    fetcher.start(stream);
+  }
+
+  /** Notes that {@code path} leads to the prefix {@code received}, if the stream is fetched. */
+  public void recordPrefix(StreamState stream, HolderPath path, long received) {
+    StreamBacklog backlog = fetcher.find(stream.getId());
+    if (backlog != null) {
+      backlog.getHolders().recordPrefix(path, received);
+    }
+  }
+
+  /** Notes that a live batch of the site of {@code link} waits for {@code sequence}. */
+  public void onDependentHeld(StreamState stream, Peer link, long sequence) {
+    StreamBacklog backlog = fetcher.find(stream.getId());
+    if (backlog != null) {
+      backlog.onDependentHeld(link, sequence);
+      fetcher.markChanged(backlog);
+    }
+  }
+
+  /** Returns whether the next batch of a fetched stream has arrived, or has a known holder. */
+  public boolean hasHolder(StreamState stream) {
+    StreamBacklog backlog = fetcher.find(stream.getId());
+    return backlog != null && backlog.hasHolder(stream.getReceived() + 1);
+  }
+
+  /** Returns whether some server has released a part of {@code stream} that this one lacked. */
+  public boolean isScattered(StreamState stream) {
+    StreamBacklog backlog = fetcher.find(stream.getId());
+    return backlog != null && backlog.getHolders().isScattered();
+  }
+
+  public boolean isSending() {
+    return responder.isSending();
+  }
+
+  /** Returns whether the last cycle has left appends or answers to the next. */
+  public boolean hasDeferredWork() {
+    return fetcher.hasDeferredAppends() || responder.hasDeferredAnswers();
+  }
+
+  public BacklogCounters getCounters() {
+    return counters;
+  }
+
+  /** Notes that the received prefix of {@code stream} has grown. */
+  public void onAppended(StreamState stream) {
+    responder.onBatches(stream);
+    markChanged(stream.getId());
+  }
+
+  public void onFrame(Peer sender, RangeFrame frame) {
+    switch (frame) {
+      case RangeFrame.Request request -> onRequest(sender, request);
+      case RangeFrame.Answer answer -> onAnswer(sender, answer);
+      case RangeFrame.End end -> {
+        responder.onUpstreamEnd(sender, end);
+        fetcher.onEnd(sender, end);
+      }
+      case RangeFrame.Pending pending -> {
+        for (long id : pending.requestIds()) {
+          if (!responder.onUpstreamPending(sender, id)) {
+            fetcher.onPending(sender, id);
+          }
+        }
+      }
+      case RangeFrame.Cancel cancel -> responder.onCancel(sender, cancel);
+      case RangeFrame.HolderQuery query -> directory.onQuery(sender, query);
+      case RangeFrame.Holdings holdings -> onHoldings(sender, holdings);
+    }
+  }
+
+  /** Repeats the requests whose frames from or to {@code peer} may be lost. */
+  public void onConnectionLost(Peer peer) {
+    fetcher.restartAll(peer);
+    responder.onConnectionLost(peer);
+  }
+
+  public void tick() {
+    fetcher.tick();
+    responder.tick();
+  }
+
+  /** Relays the buffered batches and passes them to the log. Must precede delivery in a cycle. */
+  public void appendBatches() {
+    responder.runCycle();
+    fetcher.appendBatches();
+  }
+
+  public void runCycle() {
+    fetcher.requestRanges();
+  }
+
+  private void onRequest(Peer sender, RangeFrame.Request request) {
+    StreamState stream = streams.get(request.stream());
+    sink.recordSecondCopy(sender, request.stream(), request.position().durable());
+    ServedRange demand = responder.open(sender, request, stream);
+    if (demand != null) {
+      sink.onDelegated(stream, request.extent().lastSequence());
+    }
+    recordPrefix(stream, HolderPath.createDirect(sender), request.position().received());
+    StreamBacklog backlog = fetcher.find(request.stream());
+    if (backlog != null && demand != null) {
+      backlog.onDemand(demand);
+      fetcher.markChanged(backlog);
+    }
+  }
+
+  private void onAnswer(Peer sender, RangeFrame.Answer answer) {
+    if (!responder.onUpstreamAnswer(sender, answer)) {
+      fetcher.onAnswer(sender, answer);
+      responder.onBatches(streams.get(answer.getStream()));
+    }
+  }
+
+  private void onHoldings(Peer sender, RangeFrame.Holdings holdings) {
+    StreamBacklog backlog = fetcher.find(holdings.stream());
+    if (!holdings.returnPath().isEmpty()) {
+      directory.forwardHoldings(sender, holdings);
+    } else if (backlog != null) {
+      backlog.getHolders().recordHoldings(new HolderPath(sender, holdings.hops()), holdings);
+      if (!holdings.extents().isEmpty()) {
+        sink.onAvailable(backlog.getStream(), holdings.received());
+      }
+      fetcher.markChanged(backlog);
+    }
+  }
+
+  private void markChanged(long stream) {
+    StreamBacklog backlog = fetcher.find(stream);
+    if (backlog != null) {
+      fetcher.markChanged(backlog);
+    }
+  }
+
+  private Collection<ServedRange> listDemands(StreamState stream) {
+    return responder.listDemands(stream);
+  }
+}

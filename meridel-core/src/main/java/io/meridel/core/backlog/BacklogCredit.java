@@ -1,0 +1,128 @@
+package io.meridel.core.backlog;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.runtime.DelayController;
+import io.meridel.core.runtime.SyncDelay;
+
+/**
+ * The limits that all streams of a receiver share. Each is the rate at which backlog arrives times
+ * a duration, so it grows exponentially while it limits that rate.
+ */
+final class BacklogCredit {
+  private static final long MIN_WINDOW_BYTES = 2 << 20;
+  private static final long MIN_HELD_BYTES = 32 << 20;
+
+  private static final long MIN_REQUEST_BYTES = 64 << 10;
+  static final long MAX_REQUEST_BYTES = 4 << 20;
+  private static final long REQUEST_MICROS = 10 * MILLISECOND;
+
+  /** Covers the holder's read, the relay through the owner, the write, and their jitter. */
+  private static final long WINDOW_SLACK_MICROS = 500 * MILLISECOND;
+
+  /** The time in which a grant passes the view. */
+  private static final long MIN_HELD_MICROS = 400 * MILLISECOND;
+
+  /** Also covers the time in which a second holder is asked. */
+  private static final long MAX_HELD_MICROS = 1500 * MILLISECOND;
+
+  private static final long WRITE_QUEUE_MICROS = 100 * MILLISECOND;
+  private static final long STALLED_SYNC_MICROS = 500 * MILLISECOND;
+  private static final long MAX_GROWTH_QUEUE_BYTES = 64 << 20;
+
+  private static final long RATE_TIME_CONSTANT_MICROS = 250 * MILLISECOND;
+  private static final long PEAK_TIME_CONSTANT_MICROS = 2 * SECOND;
+
+  private final SyncDelay syncDelay;
+  private final long memoryBytes;
+  private long arrivedBytes;
+  private double bytesPerSecond;
+
+  /** Decays only while requests are open, so that a link that flaps resumes at its full rate. */
+  private double peakBytesPerSecond;
+
+  private long roundTripMicros;
+  private double growthBytesPerSecond;
+
+  BacklogCredit(SyncDelay syncDelay, long memoryBytes) {
+    this.syncDelay = syncDelay;
+    this.memoryBytes = memoryBytes;
+  }
+
+  void recordArrival(long byteCount) {
+    arrivedBytes += byteCount;
+    syncDelay.markBacklog();
+  }
+
+  /**
+   * Takes the sample of one tick.
+   *
+   * @param requesting whether any request is open
+   * @param growthBytesPerSecond the rate at which the streams of the backlog grow
+   */
+  void tick(
+      long elapsedMicros, boolean requesting, long roundTripMicros, double growthBytesPerSecond) {
+    this.roundTripMicros = roundTripMicros;
+    this.growthBytesPerSecond = growthBytesPerSecond;
+    // A window arrives in a burst once in each round trip.
+    double timeConstantMicros = (double) Math.max(RATE_TIME_CONSTANT_MICROS, roundTripMicros);
+    bytesPerSecond =
+        bytesPerSecond * Math.exp(-elapsedMicros / timeConstantMicros)
+            + arrivedBytes * (SECOND / timeConstantMicros);
+    arrivedBytes = 0;
+    double decay =
+        Math.exp(-(double) elapsedMicros / (PEAK_TIME_CONSTANT_MICROS + 4 * roundTripMicros));
+    peakBytesPerSecond = Math.max(bytesPerSecond, peakBytesPerSecond * (requesting ? decay : 1));
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Returns the bytes that may be requested and not yet received. */
+  long computeWindowBytes() {
+    long windowBytes = computeBytes(peakBytesPerSecond, 2 * roundTripMicros + WINDOW_SLACK_MICROS);
+    return Math.min(Math.max(MIN_WINDOW_BYTES, windowBytes), memoryBytes * 3 / 4);
+  }
+
+  /** Returns the size of a request, whose answers live work then waits for at most briefly. */
+  long computeRequestBytes() {
+    return Math.clamp(
+        computeBytes(peakBytesPerSecond, REQUEST_MICROS), MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+  }
+
+  /** Returns the bytes that may be received and not yet delivered. They should fit the cache. */
+  long computeHeldBytes(long cacheBytes) {
+    long cachedBytes =
+        Math.min(computeBytes(peakBytesPerSecond, MAX_HELD_MICROS), cacheBytes * 3 / 4);
+    return Math.max(
+        Math.max(MIN_HELD_BYTES, cachedBytes), computeBytes(peakBytesPerSecond, MIN_HELD_MICROS));
+  }
+
+  /**
+   * Returns the bytes that may wait for the disk. They shrink while the syncs of live traffic are
+   * late, but not below what lets the backlog gain on its streams. On a disk that live traffic
+   * keeps busy, a server that once fell behind would otherwise never catch up.
+   */
+  long computeUnsyncedBytes() {
+    if (syncDelay.getLatestDelay() > STALLED_SYNC_MICROS) {
+      return 0;
+    }
+    long queueMicros =
+        syncDelay.computeExcess() > 0
+            ? syncDelay.computeTarget() / 2
+            : WRITE_QUEUE_MICROS + syncDelay.computeTarget();
+    long growthBytes =
+        computeBytes(
+            DelayController.MIN_RATE_TO_GROWTH * growthBytesPerSecond,
+            2 * syncDelay.getLatestDelay());
+    return Math.max(
+        Math.clamp(growthBytes, SyncDelay.MIN_WINDOW_BYTES, MAX_GROWTH_QUEUE_BYTES),
+        computeBytes(bytesPerSecond, queueMicros));
+  }
+
+  private static long computeBytes(double bytesPerSecond, long durationMicros) {
+    return (long) (bytesPerSecond * durationMicros / SECOND);
+  }
+}

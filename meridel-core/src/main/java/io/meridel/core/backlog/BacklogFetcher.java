@@ -1,0 +1,332 @@
+package io.meridel.core.backlog;
+
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.Rule;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.WorkCounter;
+import io.meridel.wire.peer.RangeFrame;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requesting side of the range fetch. The streams share the {@link BacklogCredit} in the
+ * proportions in which they are delivered, so the requests follow the order of delivery.
+ */
+final class BacklogFetcher {
+  /** The part of the credit that is divided equally, so that a stream can start. */
+  private static final double EQUAL_SHARE = 0.2;
+
+  private static final long MIN_STREAM_HELD_BYTES = 1 << 20;
+
+  /** Takes about 1 ms, for which live work waits. */
+  private static final int MAX_APPENDS_PER_CYCLE = 256;
+
+  private static final int APPENDS_PER_TURN = 16;
+  private static final int MAX_QUERIES_PER_TICK = 2;
+
+  private record Turn(double lead, long ticket, StreamBacklog backlog) {}
+
+  private final FetchServices services;
+  private final Context context;
+  private final BatchSink sink;
+  private final Function<StreamState, Collection<ServedRange>> demands;
+  private final Map<Long, StreamBacklog> backlogs = new LinkedHashMap<>();
+
+  /**
+   * The fetches that ended last. The servers of a site return to the relay tree from its root down,
+   * and one that returns before its parent fetches ranges again.
+   */
+  private final Map<StreamState, StreamBacklog> finishedBacklogs = new LinkedHashMap<>();
+
+  /** The streams whose gaps are examined in this cycle. */
+  private final SequencedSet<StreamBacklog> changedBacklogs = new LinkedHashSet<>();
+
+  /** The streams whose next batch may be in their buffers. */
+  private final SequencedSet<StreamBacklog> appendableBacklogs = new LinkedHashSet<>();
+
+  /** The streams whose next request waits for the window of a link. */
+  private final Map<LinkWindow, Set<StreamBacklog>> waitingBacklogs = new LinkedHashMap<>();
+
+  private int remainingQueryCount;
+  private boolean appendsDeferred;
+  private long nextTicket;
+  private long tickedAt;
+  private long growthSampledAt;
+  private long deliveredAt;
+
+  /** {@code demands} lists the requests of a stream that site peers have delegated. */
+  BacklogFetcher(FetchServices services, Function<StreamState, Collection<ServedRange>> demands) {
+    this.services = services;
+    this.context = services.context();
+    this.sink = services.sink();
+    this.demands = demands;
+  }
+
+  @Nullable StreamBacklog find(long stream) {
+    return backlogs.get(stream);
+  }
+
+  boolean hasDeferredAppends() {
+    return appendsDeferred;
+  }
+
+  void start(StreamState stream) {
+    deliveredAt = backlogs.isEmpty() ? context.getNow() : deliveredAt;
+    StreamBacklog finished = finishedBacklogs.remove(stream);
+    StreamBacklog backlog = finished == null ? new StreamBacklog(services, stream) : finished;
+    backlogs.put(stream.getId(), backlog);
+    markChanged(backlog);
+  }
+
+  void markChanged(StreamBacklog backlog) {
+    changedBacklogs.add(backlog);
+    appendableBacklogs.add(backlog);
+  }
+
+  void onAnswer(Peer sender, RangeFrame.Answer answer) {
+    StreamBacklog backlog = find(answer.getStream());
+    OpenRequest request = services.requests().find(sender, answer.requestId());
+    if (backlog != null
+        && (request != null
+            || services.requests().getUsedBytes() < services.credit().getMemoryBytes())) {
+      backlog.onAnswer(sender, answer, request);
+      markChanged(backlog);
+    }
+  }
+
+  void onEnd(Peer sender, RangeFrame.End end) {
+    OpenRequest request = services.requests().find(sender, end.requestId());
+    if (request != null) {
+      StreamBacklog backlog = request.backlog;
+      sink.recordSecondCopy(sender, backlog.getStream().getId(), end.position().durable());
+      sink.onAvailable(backlog.getStream(), end.position().received());
+      backlog.getHolders().recordPrefix(request.path, end.position().received());
+      backlog.onEnd(request, end);
+      markChanged(backlog);
+    }
+  }
+
+  void onPending(Peer sender, long requestId) {
+    OpenRequest request = services.requests().find(sender, requestId);
+    if (request == null) {
+      sender.send(new RangeFrame.Cancel(requestId));
+    } else {
+      request.heardAt = context.getNow();
+    }
+  }
+
+  /** Repeats the requests whose frames from or to {@code peer} may be lost. */
+  void restartAll(Peer peer) {
+    for (OpenRequest request : services.requests().listRequests()) {
+      if (request.path.peer().equals(peer)) {
+        request.backlog.cancel(request);
+      }
+    }
+  }
+
+  void tick() {
+    long elapsedMicros = Math.min(context.getAge(tickedAt), SECOND);
+    tickedAt = context.getNow();
+    remainingQueryCount = MAX_QUERIES_PER_TICK;
+    services.selector().tick();
+    finishedBacklogs.values().removeIf(StreamBacklog::isStale);
+    long roundTripMicros = backlogs.isEmpty() ? 0 : services.links().getMaxRoundTrip();
+    boolean growthDue = context.getAge(growthSampledAt) >= SECOND;
+    growthSampledAt = growthDue ? context.getNow() : growthSampledAt;
+    double growthBytesPerSecond = 0;
+    Map<String, Double> growthBySite = new HashMap<>();
+    WorkCounter.addVisits(backlogs.size());
+    for (StreamBacklog backlog : backlogs.values()) {
+      StreamMeter meter = backlog.getMeter();
+      deliveredAt = meter.sampleDelivery(elapsedMicros) ? context.getNow() : deliveredAt;
+      if (growthDue) {
+        meter.sampleGrowth();
+      }
+      growthBytesPerSecond += meter.getGrowthBytesPerSecond();
+      growthBySite.merge(backlog.getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
+      backlog.tick(roundTripMicros);
+      markChanged(backlog);
+    }
+    services
+        .credit()
+        .tick(elapsedMicros, !services.requests().isEmpty(), roundTripMicros, growthBytesPerSecond);
+    services.selector().setGrowth(growthBySite);
+    waitingBacklogs.clear();
+    divideCredit();
+    countWait(elapsedMicros);
+  }
+
+  /** Passes the batches that are next in their streams to the sink, the streams in turn. */
+  void appendBatches() {
+    appendsDeferred = false;
+    if (appendableBacklogs.isEmpty()) {
+      return;
+    }
+    long maxUnsyncedBytes = services.credit().computeUnsyncedBytes();
+    int count = 0;
+    while (!appendableBacklogs.isEmpty() && sink.getUnsyncedBytes() < maxUnsyncedBytes) {
+      if (count >= MAX_APPENDS_PER_CYCLE) {
+        appendsDeferred = true;
+        context.wakeAt(context.getNow());
+        return;
+      }
+      StreamBacklog backlog = appendableBacklogs.removeFirst();
+      int turnCount = 0;
+      while (turnCount < APPENDS_PER_TURN
+          && sink.getUnsyncedBytes() < maxUnsyncedBytes
+          && appendNext(backlog)) {
+        turnCount++;
+      }
+      count += turnCount;
+      if (turnCount > 0) {
+        appendableBacklogs.add(backlog);
+      }
+    }
+  }
+
+  /** Requests the gaps of the streams that changed, and ends those that have caught up. */
+  void requestRanges() {
+    waitingBacklogs.entrySet().removeIf(this::wakeIfOpen);
+    if (changedBacklogs.isEmpty()) {
+      return;
+    }
+    WorkCounter.addVisits(changedBacklogs.size());
+    List<StreamBacklog> changed = List.copyOf(changedBacklogs);
+    changedBacklogs.clear();
+    PriorityQueue<Turn> turns =
+        new PriorityQueue<>(Comparator.comparingDouble(Turn::lead).thenComparingLong(Turn::ticket));
+    for (StreamBacklog backlog : changed) {
+      if (backlog.isFinished()) {
+        finish(backlog);
+      } else {
+        backlog.serveDemands(demands.apply(backlog.getStream()));
+        turns.add(createTurn(backlog));
+      }
+    }
+    while (!turns.isEmpty()) {
+      StreamBacklog backlog = turns.remove().backlog();
+      if (backlog.requestNextRange(
+          window ->
+              waitingBacklogs.computeIfAbsent(window, _ -> new LinkedHashSet<>()).add(backlog))) {
+        turns.add(createTurn(backlog));
+      } else if (backlog.isTransferring()) {
+        backlog.locateGap();
+      } else if (remainingQueryCount > 0 && backlog.locateGap()) {
+        // Any number of streams can wait behind a cut.
+        remainingQueryCount--;
+      }
+    }
+  }
+
+  private boolean wakeIfOpen(Map.Entry<LinkWindow, Set<StreamBacklog>> waiting) {
+    boolean open = waiting.getKey().isOpen();
+    if (open) {
+      changedBacklogs.addAll(waiting.getValue());
+    }
+    return open;
+  }
+
+  private Turn createTurn(StreamBacklog backlog) {
+    boolean ordered = context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER);
+    return new Turn(
+        ordered ? backlog.computeLead() : context.getRandom().nextDouble(), nextTicket++, backlog);
+  }
+
+  private void finish(StreamBacklog backlog) {
+    backlog.close();
+    backlogs.remove(backlog.getStream().getId());
+    appendableBacklogs.remove(backlog);
+    finishedBacklogs.put(backlog.getStream(), backlog);
+    waitingBacklogs.values().forEach(waiting -> waiting.remove(backlog));
+    sink.onCaughtUp(backlog.getStream());
+  }
+
+  private boolean appendNext(StreamBacklog backlog) {
+    StreamState stream = backlog.getStream();
+    RangeBuffer.Entry entry = backlog.findNextBatch(sink.getNextSequence(stream));
+    return entry != null
+        && (entry.urgent() || backlog.mayHoldMore())
+        && sink.offer(stream, entry.batch(), entry.urgent());
+  }
+
+  private void divideCredit() {
+    List<StreamBacklog> transferring =
+        backlogs.values().stream().filter(StreamBacklog::isTransferring).toList();
+    double totalRate = sumDeliveryRates(backlogs.values());
+    double transferringRate = sumDeliveryRates(transferring);
+    // Streams that depend on each other may be reachable only at different times.
+    boolean bounded =
+        context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
+            && context.getAge(deliveredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
+    long windowBytes = services.credit().computeWindowBytes();
+    long heldBytes = services.credit().computeHeldBytes(context.getLog().getBacklogCacheBytes());
+    for (StreamBacklog backlog : backlogs.values()) {
+      double share = computeShare(backlog, totalRate, backlogs.size());
+      backlog.setShare(
+          share,
+          (long) (computeShare(backlog, transferringRate, transferring.size()) * windowBytes),
+          bounded ? Math.max(MIN_STREAM_HELD_BYTES, (long) (share * heldBytes)) : Long.MAX_VALUE);
+    }
+  }
+
+  private static double sumDeliveryRates(Collection<StreamBacklog> backlogs) {
+    return backlogs.stream()
+        .mapToDouble(backlog -> backlog.getMeter().getDeliveredBytesPerSecond())
+        .sum();
+  }
+
+  private double computeShare(StreamBacklog backlog, double totalRate, int streamCount) {
+    double equalShare = 1.0 / Math.max(1, streamCount);
+    if (totalRate < 1 || !context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)) {
+      return equalShare;
+    }
+    double rateShare = Math.min(1, backlog.getMeter().getDeliveredBytesPerSecond() / totalRate);
+    return EQUAL_SHARE * equalShare + (1 - EQUAL_SHARE) * rateShare;
+  }
+
+  private void countWait(long elapsedMicros) {
+    boolean holder = false;
+    boolean range = false;
+    boolean disk = false;
+    boolean credit = false;
+    for (StreamBacklog backlog : backlogs.values()) {
+      StreamState stream = backlog.getStream();
+      long next = stream.getReceived() + 1;
+      if (stream.getDeliveryAppended() >= stream.getReceived() && !backlog.isFinished()) {
+        if (backlog.getBuffer().find(next) != null) {
+          disk = true;
+        } else if (backlog.findRequest(next) != null) {
+          range = true;
+        } else if (backlog.hasHolder(next)) {
+          credit = true;
+        } else {
+          holder = true;
+        }
+      }
+    }
+    BacklogCounters counters = services.counters();
+    if (holder) {
+      counters.holderWaitMicros += elapsedMicros;
+    } else if (range) {
+      counters.rangeWaitMicros += elapsedMicros;
+    } else if (disk) {
+      counters.diskWaitMicros += elapsedMicros;
+    } else if (credit) {
+      counters.creditWaitMicros += elapsedMicros;
+    }
+  }
+}

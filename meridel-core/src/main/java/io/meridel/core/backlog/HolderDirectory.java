@@ -1,0 +1,178 @@
+package io.meridel.core.backlog;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.log.Log;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.stream.StreamTable;
+import io.meridel.wire.peer.RangeFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * Answers and relays queries for holders. An answer returns over the path of its query, so it opens
+ * no link. All servers of a merge ask for the same ranges, so the index is scanned in aligned
+ * blocks, whose extents are cached.
+ */
+final class HolderDirectory {
+  static final long BLOCK_MESSAGES = 1 << 14;
+
+  private static final int MAX_CACHED_BLOCKS = 4096;
+  private static final int MAX_BLOCKS_PER_ANSWER = 64;
+  private static final int MAX_HOPS = 8;
+
+  /** Bounds the time that one answer takes of the protocol thread. */
+  private static final int MAX_SCANNED_BATCHES = 8192;
+
+  private record Block(List<StreamRange> ranges, long scannedAt) {}
+
+  /** An answer in progress. */
+  private static final class Scan {
+    final Peer sender;
+    final RangeFrame.HolderQuery query;
+    final long received;
+    final RangeSet ranges = new RangeSet();
+    long nextSequence;
+    long prefetchedSequence;
+    int batchCount;
+
+    Scan(Peer sender, RangeFrame.HolderQuery query, long received) {
+      this.sender = sender;
+      this.query = query;
+      this.received = received;
+      this.nextSequence = query.extent().firstSequence();
+    }
+  }
+
+  private final Context context;
+  private final StreamTable streams;
+  private final Links links;
+  private final SequencedMap<StreamRange, Block> blocks = new LinkedHashMap<>();
+
+  HolderDirectory(Context context, StreamTable streams, Links links) {
+    this.context = context;
+    this.streams = streams;
+    this.links = links;
+  }
+
+  void onQuery(Peer sender, RangeFrame.HolderQuery query) {
+    if (query.relay() && query.returnPath().size() < MAX_HOPS) {
+      relayQuery(sender, query);
+    }
+    StreamState stream = streams.find(query.stream());
+    if (stream != null && stream.getReceived() >= query.extent().firstSequence()) {
+      continueScan(new Scan(sender, query, stream.getReceived()));
+    }
+  }
+
+  /** Passes an answer for another server one step towards it. */
+  void forwardHoldings(Peer sender, RangeFrame.Holdings holdings) {
+    List<Long> returnPath = holdings.returnPath();
+    Peer next = links.find(returnPath.getLast());
+    if (next != null) {
+      next.send(
+          new RangeFrame.Holdings(
+              holdings.stream(),
+              holdings.scannedSequence(),
+              holdings.received(),
+              holdings.extents(),
+              returnPath.subList(0, returnPath.size() - 1),
+              Stream.concat(Stream.of(sender.getId()), holdings.hops().stream()).toList()));
+    }
+  }
+
+  /** Notes that the log lacks {@code sequence}, which a cached block may list. */
+  void invalidate(long stream, long sequence) {
+    blocks.remove(computeBlock(stream, sequence));
+  }
+
+  private void relayQuery(Peer sender, RangeFrame.HolderQuery query) {
+    List<Long> returnPath =
+        Stream.concat(query.returnPath().stream(), Stream.of(sender.getId())).toList();
+    RangeFrame local =
+        new RangeFrame.HolderQuery(query.stream(), query.extent(), returnPath, false, List.of());
+    links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    if (query.askedSites().isEmpty()) {
+      return;
+    }
+    List<String> askedSites = new ArrayList<>(query.askedSites());
+    List<Peer> unasked =
+        links.getSiteLinks().stream()
+            .filter(link -> !query.askedSites().contains(link.getInfo().site()))
+            .toList();
+    unasked.forEach(link -> askedSites.add(link.getInfo().site()));
+    RangeFrame remote =
+        new RangeFrame.HolderQuery(query.stream(), query.extent(), returnPath, true, askedSites);
+    unasked.forEach(link -> link.send(remote));
+  }
+
+  private void continueScan(Scan scan) {
+    RangeFrame.Extent extent = scan.query.extent();
+    long last =
+        Math.min(
+            Math.min(extent.lastSequence(), scan.received),
+            extent.firstSequence() + MAX_BLOCKS_PER_ANSWER * BLOCK_MESSAGES);
+    while (scan.nextSequence <= last && scan.batchCount < MAX_SCANNED_BATCHES) {
+      StreamRange range = computeBlock(scan.query.stream(), scan.nextSequence);
+      Block block = blocks.get(range);
+      if (block == null || context.getAge(block.scannedAt()) > Timing.LEASE_DURATION_MICROS) {
+        if (scan.prefetchedSequence != scan.nextSequence) {
+          scan.prefetchedSequence = scan.nextSequence;
+          if (context.getLog().prefetchLocations(range, () -> continueScan(scan))) {
+            return;
+          }
+        }
+        block = scanBlock(scan, range);
+      }
+      block.ranges().forEach(scan.ranges::add);
+      scan.nextSequence = range.lastSequence() + 1;
+    }
+    if (!scan.ranges.isEmpty() || scan.query.returnPath().isEmpty()) {
+      scan.sender.send(
+          new RangeFrame.Holdings(
+              scan.query.stream(),
+              Math.min(scan.nextSequence - 1, scan.received),
+              scan.received,
+              scan.ranges
+                  .streamRanges()
+                  .map(range -> new RangeFrame.Extent(range.firstSequence(), range.lastSequence()))
+                  .toList(),
+              scan.query.returnPath(),
+              List.of()));
+    }
+  }
+
+  private Block scanBlock(Scan scan, StreamRange range) {
+    Log log = context.getLog();
+    List<StreamRange> stored = new ArrayList<>();
+    log.forEachBatch(range, location -> stored.add(location.getRange()));
+    scan.batchCount += stored.size();
+    RangeSet undamaged = new RangeSet();
+    for (StreamRange batch : stored) {
+      if (batch.lastSequence() <= scan.received
+          && log.findBatch(batch.stream(), batch.firstSequence()) != null) {
+        undamaged.add(batch);
+      }
+    }
+    Block block = new Block(undamaged.listRanges(), context.getNow());
+    if (range.lastSequence() <= scan.received) {
+      blocks.putLast(range, block);
+      if (blocks.size() > MAX_CACHED_BLOCKS) {
+        blocks.pollFirstEntry();
+      }
+    }
+    return block;
+  }
+
+  private static StreamRange computeBlock(long stream, long sequence) {
+    long start = sequence / BLOCK_MESSAGES * BLOCK_MESSAGES;
+    return new StreamRange(stream, Math.max(1, start), start + BLOCK_MESSAGES - 1);
+  }
+}

@@ -1,0 +1,138 @@
+package io.meridel.core.backlog;
+
+import io.meridel.core.link.Peer;
+import io.meridel.core.stream.RangeSet;
+import io.meridel.core.stream.StreamRange;
+import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.RangeFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which servers have which parts of one stream. A server is presumed to have all of its received
+ * prefix, until it names a part that it lacks. Below that <b>floor</b> only its extents count. A
+ * server that has named none is presumed to have trimmed as much as any other. All of this is a
+ * hint, which an answer corrects.
+ */
+final class HolderMap {
+  /** {@code path} leads to all messages from a given one up to {@code lastSequence}. */
+  record Holder(HolderPath path, long lastSequence) {}
+
+  private static final class Knowledge {
+    final RangeSet extents = new RangeSet();
+    long received;
+    long floor;
+  }
+
+  private final StreamState stream;
+  private final Map<HolderPath, Knowledge> knowledgeByPath = new LinkedHashMap<>();
+  private boolean scattered;
+  private long maxTrimmed;
+
+  /** The path to a site whose live batches wait here for {@code dependentSequence}. */
+  private @Nullable HolderPath dependentPath;
+
+  private long dependentSequence;
+
+  HolderMap(StreamState stream) {
+    this.stream = stream;
+  }
+
+  /** Returns whether some server has lacked a part of its received prefix. */
+  boolean isScattered() {
+    return scattered;
+  }
+
+  void recordPrefix(HolderPath path, long received) {
+    if (received > stream.getReceived()) {
+      Knowledge knowledge = getKnowledge(path);
+      knowledge.received = Math.max(knowledge.received, received);
+    }
+  }
+
+  /** Makes {@code path} the only remote holder of the prefix {@code sequence}. */
+  void recordDependent(HolderPath path, long sequence) {
+    recordPrefix(path, sequence);
+    dependentPath = path;
+    dependentSequence = sequence;
+  }
+
+  /** Notes that a holder at {@code position} lacks the first batch of {@code range}. */
+  void recordMissing(HolderPath path, StreamRange range, RangeFrame.Position position) {
+    Knowledge knowledge = getKnowledge(path);
+    long first = range.firstSequence();
+    knowledge.received = position.received();
+    long extentEnd = knowledge.extents.findFirstAbsent(stream.getId(), first) - 1;
+    knowledge.extents.remove(new StreamRange(stream.getId(), first, extentEnd));
+    if (first <= position.received()) {
+      scattered = true;
+      maxTrimmed = Math.max(maxTrimmed, position.trimmed());
+      raiseFloor(knowledge, Math.max(position.trimmed(), range.lastSequence()));
+    }
+  }
+
+  void recordHoldings(HolderPath path, RangeFrame.Holdings holdings) {
+    Knowledge knowledge = getKnowledge(path);
+    knowledge.received = holdings.received();
+    raiseFloor(knowledge, holdings.scannedSequence());
+    for (RangeFrame.Extent extent : holdings.extents()) {
+      knowledge.extents.add(
+          new StreamRange(stream.getId(), extent.firstSequence(), extent.lastSequence()));
+    }
+    scattered |= !holdings.hops().isEmpty();
+  }
+
+  void remove(HolderPath path) {
+    knowledgeByPath.remove(path);
+  }
+
+  /** Returns the responsive holders of {@code sequence}. */
+  List<Holder> listHolders(long sequence) {
+    List<Holder> holders = new ArrayList<>();
+    knowledgeByPath.forEach(
+        (path, knowledge) -> {
+          long lastSequence = findLastHeld(knowledge, sequence);
+          if (lastSequence >= sequence && path.peer().isResponsive()) {
+            holders.add(new Holder(path, lastSequence));
+          }
+        });
+    if (sequence <= dependentSequence
+        && holders.stream().anyMatch(holder -> holder.path().equals(dependentPath))) {
+      holders.removeIf(
+          holder -> holder.path().countRemoteHops() > 0 && !holder.path().equals(dependentPath));
+    }
+    return holders;
+  }
+
+  /** Returns whether {@code peer} has received {@code sequence} and is not known to have it. */
+  boolean hasReleased(Peer peer, long sequence) {
+    Knowledge knowledge = knowledgeByPath.get(HolderPath.createDirect(peer));
+    return knowledge != null
+        && sequence <= knowledge.floor
+        && findLastHeld(knowledge, sequence) < sequence;
+  }
+
+  /** Forgets what no longer concerns a missing message. */
+  void prune() {
+    StreamRange received = new StreamRange(stream.getId(), 1, stream.getReceived());
+    knowledgeByPath.values().removeIf(knowledge -> knowledge.received <= stream.getReceived());
+    knowledgeByPath.values().forEach(knowledge -> knowledge.extents.remove(received));
+  }
+
+  private long findLastHeld(Knowledge knowledge, long sequence) {
+    long absent = knowledge.extents.findFirstAbsent(stream.getId(), sequence);
+    long floor = knowledge.floor > 0 ? knowledge.floor : maxTrimmed;
+    return absent > floor ? Math.max(absent - 1, knowledge.received) : absent - 1;
+  }
+
+  private static void raiseFloor(Knowledge knowledge, long sequence) {
+    knowledge.floor = Math.max(knowledge.floor, Math.min(sequence, knowledge.received));
+  }
+
+  private Knowledge getKnowledge(HolderPath path) {
+    return knowledgeByPath.computeIfAbsent(path, _ -> new Knowledge());
+  }
+}

@@ -1,0 +1,52 @@
+package io.meridel.core.backlog;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the late requests among those whose answers come from one site. They share a link, which
+ * serves them in order. So a request is late only relative to the others, and on a slow link none
+ * is.
+ */
+final class LatenessDetector {
+  private static final long MIN_DELAY_MICROS = 100 * MILLISECOND;
+  private static final int USUAL_LATENCIES = 3;
+  private static final double LATENCY_WEIGHT = 0.1;
+
+  /** The latest request that is answered, and the latest one over another path than that. */
+  private @Nullable OpenRequest latest;
+
+  private @Nullable OpenRequest latestOfOtherPath;
+
+  /** The latency of the requests that no other has overtaken. */
+  private double latencyMicros;
+
+  /** Notes an answered request. Returns false if a later one has overtaken it. */
+  boolean recordCompletion(OpenRequest request, long now) {
+    boolean overtaken = isOvertaken(request);
+    if (!overtaken) {
+      latencyMicros +=
+          (latencyMicros == 0 ? 1 : LATENCY_WEIGHT) * (now - request.sentAt - latencyMicros);
+    }
+    if (latest == null || request.sentAt >= latest.sentAt) {
+      if (latest != null && !latest.path.equals(request.path)) {
+        latestOfOtherPath = latest;
+      }
+      latest = request;
+    }
+    return !overtaken;
+  }
+
+  /** {@code slackMicros} covers the round trip and this server's own delays. */
+  boolean isLate(OpenRequest request, long now, long slackMicros) {
+    return isOvertaken(request)
+        && now - request.sentAt > MIN_DELAY_MICROS + slackMicros + USUAL_LATENCIES * latencyMicros;
+  }
+
+  private boolean isOvertaken(OpenRequest request) {
+    OpenRequest other =
+        latest != null && latest.path.equals(request.path) ? latestOfOtherPath : latest;
+    return other != null && other.sentAt > request.sentAt;
+  }
+}

@@ -1,0 +1,144 @@
+package io.meridel.core.backlog;
+
+import static io.meridel.core.runtime.Context.MILLISECOND;
+import static io.meridel.core.runtime.Context.SECOND;
+
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.DelayController;
+
+/**
+ * Paces the requests whose answers come from one site by the queueing delay of that link, so that
+ * backlog takes the spare capacity and leaves the queue short for live traffic. Requests are spread
+ * over the round trip, so a window smaller than one batch still has its effect.
+ *
+ * <p>The servers of a site request the same ranges, and each range crosses the link once. So the
+ * largest of their windows is that of the whole site, and so would be a limit on the rate here.
+ */
+final class LinkWindow {
+  private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
+  private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
+  private static final int REQUESTS_PER_WINDOW = 8;
+
+  /** The answers to a request are sent at once, and take about this long of the link. */
+  private static final long MAX_REQUEST_MICROS = 10 * MILLISECOND;
+
+  /** The window outlives short outages, so that each short connection starts at full speed. */
+  private static final long RETENTION_MICROS = 30 * SECOND;
+
+  /**
+   * All servers pause at the same wall-clock times. A queue that never emptied would come to count
+   * as the link's fixed delay, and grow by the target each minute.
+   */
+  private static final long DRAIN_PERIOD_MILLIS = 25_000;
+
+  private static final long DRAIN_MILLIS = 100;
+
+  private final Context context;
+  private final Links links;
+  private final String site;
+  private final LinkController controller;
+  private long inFlightBytes;
+  private long lastRequestBytes;
+  private long nextRequestAt;
+  private long roundTripMicros;
+  private long delayMicros;
+  private double growthBytesPerSecond;
+  private double arrivalBytesPerSecond;
+  private long answeredAt;
+  private long usedAt;
+
+  LinkWindow(Context context, Links links, String site) {
+    this.links = links;
+    this.site = site;
+    this.context = context;
+    this.controller = new LinkController(site.equals(context.getSelf().site()));
+    this.usedAt = context.getNow();
+  }
+
+  boolean isExpired() {
+    return inFlightBytes == 0 && context.getAge(usedAt) > RETENTION_MICROS;
+  }
+
+  /** Sets the rate at which the streams grow whose backlog takes this link. */
+  void setGrowth(double bytesPerSecond) {
+    growthBytesPerSecond = bytesPerSecond;
+  }
+
+  long computeRequestBytes() {
+    return (long) computeWindowBytes()
+        / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS);
+  }
+
+  /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
+  boolean isOpen() {
+    if (Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
+      return false;
+    }
+    if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
+      return true;
+    }
+    controller.markLimiting(context.getNow());
+    if (inFlightBytes < computeWindowBytes()) {
+      context.wakeAt(nextRequestAt);
+    }
+    return false;
+  }
+
+  void onRequest(long byteCount, long pathRoundTripMicros) {
+    roundTripMicros = pathRoundTripMicros;
+    usedAt = context.getNow();
+    lastRequestBytes = byteCount;
+    nextRequestAt =
+        Math.clamp(nextRequestAt, context.getNow() - MAX_BURST_MICROS, context.getNow())
+            + (long) (byteCount / computeWindowBytes() * roundTripMicros);
+  }
+
+  void addInFlightBytes(long changeBytes) {
+    inFlightBytes += changeBytes;
+  }
+
+  /**
+   * Takes an answer that has met {@code pathDelayMicros} in queues of the network, or {@code
+   * totalDelayMicros} with the task queues of the servers.
+   */
+  void onAnswer(LinkController.Arrival answer, long pathDelayMicros, long totalDelayMicros) {
+    arrivalBytesPerSecond =
+        arrivalBytesPerSecond * Math.exp(-(double) context.getAge(answeredAt) / SECOND)
+            + answer.length();
+    answeredAt = context.getNow();
+    delayMicros = pathDelayMicros;
+    if (answer.latencyMicros() > roundTripMicros + MAX_UNEXPLAINED_LATENCY_MICROS) {
+      // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
+      delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
+    }
+    controller.update(context.getNow(), answer, delayMicros, roundTripMicros);
+  }
+
+  /**
+   * The window carries more than the streams grow, whatever the delay. Delay from busy processors
+   * would otherwise keep a server that once fell behind from catching up. A link that is narrower
+   * than the growth gets no more than that multiple of what it carries.
+   */
+  private double computeWindowBytes() {
+    return Math.max(
+        controller.getWindowBytes(),
+        DelayController.MIN_RATE_TO_GROWTH
+            * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
+            * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
+            / SECOND);
+  }
+
+  /**
+   * A batch that exceeds the window stands for many round trips, in which the window gets no
+   * sample. So the rest of that wait applies only while the path has a queue.
+   */
+  private boolean isRequestDue() {
+    Peer link = links.findSiteLink(site);
+    return context.getNow() >= nextRequestAt
+        || (inFlightBytes == 0
+            && controller.getWindowBytes() < lastRequestBytes
+            && (link == null || link.getQueueingDelay() < LinkController.BUSY_DELAY));
+  }
+}

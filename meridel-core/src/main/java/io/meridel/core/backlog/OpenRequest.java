@@ -1,0 +1,48 @@
+package io.meridel.core.backlog;
+
+import org.jspecify.annotations.Nullable;
+
+/** A request of this server whose range has not arrived in full. */
+final class OpenRequest {
+  final long id;
+  final StreamBacklog backlog;
+  final PathSelector.Choice choice;
+  final HolderPath path;
+  final PathStatistics statistics;
+
+  /** Null if the request is urgent, stays inside the view's site, or serves a site peer. */
+  final @Nullable LinkWindow window;
+
+  final long epoch;
+  final long firstSequence;
+  final long sentAt;
+  long lastSequence;
+
+  /** The estimated size of what has not arrived. It is at least 1, so that the path stays busy. */
+  long awaitedBytes;
+
+  /** The size of the answers that the end has announced, less those that have arrived. */
+  long inTransitBytes;
+
+  /** When the peer last showed that it works on the request. */
+  long heardAt;
+
+  OpenRequest(
+      long id,
+      StreamBacklog backlog,
+      PathSelector.Choice choice,
+      PathStatistics statistics,
+      long firstSequence,
+      long now) {
+    this.id = id;
+    this.backlog = backlog;
+    this.choice = choice;
+    this.path = choice.path();
+    this.window = choice.window();
+    this.statistics = statistics;
+    this.epoch = path.peer().getEpoch();
+    this.firstSequence = firstSequence;
+    this.sentAt = now;
+    this.heardAt = now;
+  }
+}

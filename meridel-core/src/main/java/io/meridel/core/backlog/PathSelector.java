@@ -1,0 +1,229 @@
+package io.meridel.core.backlog;
+
+import io.meridel.core.Rule;
+import io.meridel.core.backlog.HolderMap.Holder;
+import io.meridel.core.link.Links;
+import io.meridel.core.link.Peer;
+import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
+import io.meridel.core.stream.StreamState;
+import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses whom to ask for a range.
+ *
+ * <p>A stream is divided into aligned <b>pieces</b>, and rendezvous hashing gives each piece an
+ * <b>owner</b> in each site. The other servers of the site delegate their requests for the piece to
+ * it, so the piece enters the site once, and every server sends about as much as it receives.
+ * Servers that disagree about an owner only fetch a piece twice.
+ */
+final class PathSelector {
+  private static final long MAX_PIECE_BYTES = 12 << 20;
+
+  /** The classes of piece lengths are wide, so that the servers of a site compute the same. */
+  private static final int PIECE_BITS_STEP = 4;
+
+  /**
+   * Where a request goes.
+   *
+   * @param site the site from which the batches enter this one, or this site
+   * @param window the window of the link from {@code site}, or null if the request needs none
+   * @param delegated whether {@code path} leads to the owner, and not to a holder
+   */
+  record Choice(
+      HolderPath path,
+      long lastSequence,
+      String site,
+      @Nullable LinkWindow window,
+      boolean delegated) {}
+
+  private final Context context;
+  private final Links links;
+  private final CurrentView view;
+  private final Map<String, LatenessDetector> detectorsBySite = new HashMap<>();
+  private final Map<String, LinkWindow> windowsBySite = new HashMap<>();
+  private final Map<HolderPath, PathStatistics> statisticsByPath = new HashMap<>();
+
+  PathSelector(Context context, Links links, CurrentView view) {
+    this.view = view;
+    this.context = context;
+    this.links = links;
+  }
+
+  /** Returns the messages of one piece, which then has from 0.75 to 12 MiB. */
+  static long computePieceLength(double messageBytes) {
+    long maxLength = (long) Math.max(1, MAX_PIECE_BYTES / Math.max(1, messageBytes));
+    int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxLength);
+    return 1L << (bits - bits % PIECE_BITS_STEP);
+  }
+
+  PathStatistics getStatistics(HolderPath path) {
+    return statisticsByPath.computeIfAbsent(path, _ -> new PathStatistics(context));
+  }
+
+  LatenessDetector getDetector(Choice choice) {
+    return detectorsBySite.computeIfAbsent(choice.site(), _ -> new LatenessDetector());
+  }
+
+  /** Returns the owner of the piece with {@code pieceKey}, or null if that is this server. */
+  @Nullable Peer findOwner(long pieceKey) {
+    Peer owner = null;
+    long ownerWeight = Long.MIN_VALUE;
+    for (long server : links.listRelays()) {
+      long weight = Ids.mix(pieceKey, server);
+      if (weight > ownerWeight) {
+        Peer peer = links.find(server);
+        if (server == context.getSelfId()
+            || (peer != null
+                && peer.isResponsive()
+                && !isPenalized(HolderPath.createDirect(peer)))) {
+          owner = peer;
+          ownerWeight = weight;
+        }
+      }
+    }
+    return owner;
+  }
+
+  /** Returns whether {@code peer} comes before this server in the order of a piece's owners. */
+  boolean outranksSelf(Peer peer, long pieceKey) {
+    return Ids.mix(pieceKey, peer.getId()) > Ids.mix(pieceKey, context.getSelfId());
+  }
+
+  /**
+   * Chooses among {@code holders} for this server's own window. The request is delegated to {@code
+   * owner}, if there is one, and still takes the window of the link that the owner is asked to use.
+   */
+  @Nullable Choice selectForSelf(StreamState stream, List<Holder> holders, @Nullable Peer owner) {
+    Holder holder = selectHolder(stream, holders, path -> isOpen(findWindow(stream, path)));
+    if (owner == null) {
+      return holder == null
+          ? null
+          : new Choice(
+              holder.path(),
+              holder.lastSequence(),
+              findSite(holder.path()),
+              findWindow(stream, holder.path()),
+              false);
+    }
+    HolderPath path = HolderPath.createDirect(owner);
+    if (holder == null) {
+      String site = stream.getSite().isEmpty() ? context.getSelf().site() : stream.getSite();
+      return new Choice(
+          path, Long.MAX_VALUE, site, isUrgent(stream, owner) ? null : getWindow(site), true);
+    }
+    return new Choice(
+        path,
+        holder.lastSequence(),
+        findSite(holder.path()),
+        findWindow(stream, holder.path()),
+        true);
+  }
+
+  /** Chooses for a site peer, whose window of the link from {@code site} has admitted the range. */
+  @Nullable Choice selectForPeer(StreamState stream, List<Holder> holders, String site) {
+    Holder holder = selectHolder(stream, holders, path -> findSite(path).equals(site));
+    return holder == null
+        ? null
+        : new Choice(holder.path(), holder.lastSequence(), findSite(holder.path()), null, false);
+  }
+
+  /**
+   * Returns whether this server shares a view with {@code peer} and the stream's sequencer. All
+   * live traffic of that view then waits for the stream, however old its batches are.
+   */
+  boolean isUrgent(StreamState stream, Peer peer) {
+    return view.contains(stream.getSequencer()) && view.contains(peer.getId());
+  }
+
+  /** Returns the round trip to the holder of a request with {@code choice}. */
+  long estimateRoundTrip(Choice choice) {
+    Peer peer = choice.path().peer();
+    Peer link =
+        choice.site().equals(peer.getInfo().site()) ? peer : links.findSiteLink(choice.site());
+    return link == null ? links.getMaxRoundTrip() : link.getRoundTrip();
+  }
+
+  /** Sets the rates at which the streams grow whose backlog comes from each site. */
+  void setGrowth(Map<String, Double> bytesPerSecondBySite) {
+    windowsBySite.forEach(
+        (site, window) -> window.setGrowth(bytesPerSecondBySite.getOrDefault(site, 0.0)));
+  }
+
+  /** A failure from before a link healed says nothing about its path. */
+  boolean isPenalized(HolderPath path) {
+    PathStatistics statistics = statisticsByPath.get(path);
+    return statistics != null
+        && statistics.isPenalized()
+        && statistics.getFailedAt() >= path.peer().getLiveSince();
+  }
+
+  void tick() {
+    statisticsByPath.values().removeIf(PathStatistics::isExpired);
+    windowsBySite.values().removeIf(LinkWindow::isExpired);
+  }
+
+  /**
+   * Returns the holder that has not failed lately, then the nearest, then a {@code preferred} one,
+   * and then the one that is expected to answer first.
+   */
+  private @Nullable Holder selectHolder(
+      StreamState stream, List<Holder> holders, Predicate<HolderPath> preferred) {
+    return holders.stream()
+        .filter(holder -> !hasJustFailed(holder.path()))
+        .min(
+            Comparator.comparing(
+                Holder::path,
+                Comparator.comparing(this::isPenalized)
+                    .thenComparingInt(HolderPath::countRemoteHops)
+                    .thenComparing(path -> path.peer().getState().ejected())
+                    .thenComparing(path -> isAvoidedRelay(stream, path))
+                    .thenComparing(path -> !preferred.test(path))
+                    .thenComparingDouble(path -> getStatistics(path).estimateDelayMicros())))
+        .orElse(null);
+  }
+
+  /**
+   * Backlog from a site peer in this view was paced as it entered the site. A server that is
+   * catching up reads stored history, which could fill the site's network.
+   */
+  private @Nullable LinkWindow findWindow(StreamState stream, HolderPath path) {
+    Peer peer = path.peer();
+    return isUrgent(stream, peer) || (path.countRemoteHops() == 0 && view.contains(peer.getId()))
+        ? null
+        : getWindow(findSite(path));
+  }
+
+  private static boolean isOpen(@Nullable LinkWindow window) {
+    return window == null || window.isOpen();
+  }
+
+  private LinkWindow getWindow(String site) {
+    return windowsBySite.computeIfAbsent(site, _ -> new LinkWindow(context, links, site));
+  }
+
+  private String findSite(HolderPath path) {
+    ServerInfo upstream =
+        path.peer().isLocal() && !path.hops().isEmpty()
+            ? links.getRoster().find(path.hops().getFirst())
+            : null;
+    return (upstream == null ? path.peer().getInfo() : upstream).site();
+  }
+
+  private boolean hasJustFailed(HolderPath path) {
+    return context.getAge(getStatistics(path).getFailedAt()) < Timing.RETRY_INTERVAL_MICROS;
+  }
+
+  private boolean isAvoidedRelay(StreamState stream, HolderPath path) {
+    return !context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+        && !path.peer().getInfo().site().equals(stream.getSite());
+  }
+}
