@@ -122,34 +122,40 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   @Override
   public synchronized long appendEntries(List<OutboxEntry> entries) throws IOException {
-    long addedBytes =
-        entries.stream().mapToLong(entry -> computeChargedBytes(entry.block().size())).sum();
-    if (chargedBytes + addedBytes > maxBytes) {
+    long firstPosition = lastPosition + 1;
+    commitRecords(createRecords(Row.createRows(lastPosition, entries)));
+    return firstPosition;
+  }
+
+  @Override
+  public synchronized boolean writeState(
+      long expectedVersion, long version, OutboxState newState, List<Row> newRows)
+      throws IOException {
+    if (state.version() != expectedVersion
+        || !OutboxStore.canApply(lastPosition, newState, newRows)) {
+      return false;
+    }
+    List<OutboxRecord> records = createRecords(newRows);
+    records.add(new OutboxRecord.State(version, newState));
+    commitRecords(records);
+    compactIfDue();
+    return true;
+  }
+
+  private List<OutboxRecord> createRecords(List<Row> rows) throws RejectedException {
+    List<OutboxRecord> records = new ArrayList<>();
+    long addedBytes = 0;
+    for (Row row : rows) {
+      records.add(new OutboxRecord.Entry(row.position(), row.entry()));
+      addedBytes += computeChargedBytes(row.entry().block().size());
+    }
+    if (addedBytes > 0 && chargedBytes + addedBytes > maxBytes) {
       throw new RejectedException(
           "%s is full: %d bytes wait for outcomes, and %d more would exceed maxBytes %d"
               .formatted(this, chargedBytes, addedBytes, maxBytes),
           true);
     }
-    long firstPosition = lastPosition + 1;
-    List<OutboxRecord> records = new ArrayList<>();
-    long position = firstPosition;
-    for (OutboxEntry entry : entries) {
-      records.add(new OutboxRecord.Entry(position, entry));
-      position += entry.count();
-    }
-    commitRecords(records);
-    return firstPosition;
-  }
-
-  @Override
-  public synchronized boolean writeState(long expectedVersion, long version, OutboxState newState)
-      throws IOException {
-    if (state.version() != expectedVersion) {
-      return false;
-    }
-    commitRecords(List.of(new OutboxRecord.State(version, newState)));
-    compactIfDue();
-    return true;
+    return records;
   }
 
   @Override
@@ -214,11 +220,9 @@ final class FileOutboxStore implements OutboxStore, Closeable {
   private void commitRecords(List<OutboxRecord> records) throws IOException {
     checkUsable();
     long oldLength = file.getLength();
-    List<Location> written = new ArrayList<>();
+    List<Location> written;
     try {
-      for (OutboxRecord record : records) {
-        written.add(file.appendRecord(OutboxFile.encodeRecord(record)));
-      }
+      written = file.appendRecords(records);
       file.sync();
     } catch (IOException e) {
       String message = "cannot write " + this + ": " + e.getMessage();
@@ -281,8 +285,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
       if (attributes != null) {
         Files.setPosixFilePermissions(temporary, attributes.readAttributes().permissions());
       }
-      target.appendRecord(OutboxFile.encodeRecord(state));
-      target.appendRecord(OutboxFile.encodeRecord(new OutboxRecord.Context(context)));
+      target.appendRecords(List.of(state, new OutboxRecord.Context(context)));
       for (Map.Entry<Long, Location> entry : locations.entrySet()) {
         newLocations.put(entry.getKey(), target.copyRecord(file, entry.getValue()));
       }

@@ -69,7 +69,8 @@ public final class JdbcOutbox extends Outbox {
     if (checked.clusterId() != context.clusterId()) {
       store.updateContext(connection, checked.createClusterUpdate());
     }
-    return store.insertEntries(connection, lastPosition, List.of(checked.entry()));
+    store.insertRows(connection, List.of(new OutboxStore.Row(lastPosition + 1, checked.entry())));
+    return lastPosition + 1;
   }
 
   @Override

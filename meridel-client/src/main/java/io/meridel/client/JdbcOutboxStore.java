@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,8 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     return executeUpdate(
         connection,
         "INSERT INTO $_state VALUES ('relay', 0, ?), ('context', 0, ?)",
-        new OutboxRecord.State(0, OutboxState.EMPTY).encode(0),
-        new OutboxRecord.Context(OutboxContext.EMPTY).encode(0));
+        new OutboxRecord.State(0, OutboxState.EMPTY).encode(),
+        new OutboxRecord.Context(OutboxContext.EMPTY).encode());
   }
 
   @Override
@@ -105,22 +106,36 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
 
   @Override
   public long appendEntries(List<OutboxEntry> entries) throws IOException {
-    boolean[] committing = {false};
+    return runWrite(
+        connection -> {
+          long lastPosition = lockCounter(connection);
+          insertRows(connection, Row.createRows(lastPosition, entries));
+          return lastPosition + 1;
+        });
+  }
+
+  /** Throws {@link RejectedException} for an error before the commit. */
+  private <R> R runWrite(SqlCall<R> call) throws IOException {
+    AtomicBoolean committing = new AtomicBoolean();
     try {
       return runTransaction(
           connection -> {
-            long position = insertEntries(connection, lockCounter(connection), entries);
-            committing[0] = true;
-            return position;
+            R result = call.apply(connection);
+            committing.set(true);
+            return result;
           });
     } catch (IOException e) {
-      throw committing[0] ? e : new RejectedException(String.valueOf(e.getMessage()), false);
+      throw committing.get() ? e : new RejectedException(String.valueOf(e.getMessage()), false);
     }
   }
 
   /** Returns the last position, which no other transaction can change until this one ends. */
   long lockCounter(Connection connection) throws SQLException {
     executeUpdate(connection, "UPDATE $_counter SET last_position = last_position");
+    return readCounter(connection);
+  }
+
+  private long readCounter(Connection connection) throws SQLException {
     try (PreparedStatement statement =
             prepareStatement(connection, "SELECT last_position FROM $_counter");
         ResultSet result = queryOneRow(statement)) {
@@ -128,43 +143,43 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     }
   }
 
-  /**
-   * Returns the first new position. The counter is written last, so that an app that commits after
-   * an error leaves no gap.
-   */
-  long insertEntries(Connection connection, long lastPosition, List<OutboxEntry> entries)
-      throws SQLException {
-    long position = lastPosition;
-    for (OutboxEntry entry : entries) {
-      byte[] body = new OutboxRecord.Entry(position + 1, entry).encode(0);
-      position += entry.count();
-      executeUpdate(connection, "INSERT INTO $_entries VALUES (?, ?)", position, body);
+  /** The counter is written last, so that an app that commits after an error leaves no gap. */
+  void insertRows(Connection connection, List<Row> rows) throws SQLException {
+    for (Row row : rows) {
+      byte[] body = new OutboxRecord.Entry(row.position(), row.entry()).encode();
+      executeUpdate(connection, "INSERT INTO $_entries VALUES (?, ?)", row.getLastPosition(), body);
     }
-    executeUpdate(connection, "UPDATE $_counter SET last_position = ?", position);
-    return lastPosition + 1;
+    long lastPosition = rows.get(rows.size() - 1).getLastPosition();
+    executeUpdate(connection, "UPDATE $_counter SET last_position = ?", lastPosition);
   }
 
   @Override
-  public boolean writeState(long expectedVersion, long version, OutboxState state)
-      throws IOException {
-    return runTransaction(
+  public boolean writeState(
+      long expectedVersion, long version, OutboxState state, List<Row> newRows) throws IOException {
+    return runWrite(
         connection -> {
-          int rowCount =
-              executeUpdate(
-                  connection,
-                  "UPDATE $_state SET version = ?, body = ? WHERE id = 'relay' AND version = ?"
-                      + " AND (SELECT last_position FROM $_counter) >= ?",
-                  version,
-                  new OutboxRecord.State(version, state).encode(0),
-                  expectedVersion,
-                  state.getAssignedPosition());
-          if (rowCount > 0) {
-            executeUpdate(
-                connection,
-                "DELETE FROM $_entries WHERE last_position <= ?",
-                state.progress().position());
+          String lockState =
+              "UPDATE $_state SET version = version WHERE id = 'relay' AND version = ?";
+          // An app's transaction may hold the counter for long, so the state is locked second.
+          long lockedPosition = newRows.isEmpty() ? 0 : lockCounter(connection);
+          if (executeUpdate(connection, lockState, expectedVersion) == 0
+              || !OutboxStore.canApply(
+                  newRows.isEmpty() ? readCounter(connection) : lockedPosition, state, newRows)) {
+            return false;
           }
-          return rowCount > 0;
+          executeUpdate(
+              connection,
+              "UPDATE $_state SET version = ?, body = ? WHERE id = 'relay'",
+              version,
+              new OutboxRecord.State(version, state).encode());
+          executeUpdate(
+              connection,
+              "DELETE FROM $_entries WHERE last_position <= ?",
+              state.progress().position());
+          if (!newRows.isEmpty()) {
+            insertRows(connection, newRows);
+          }
+          return true;
         });
   }
 
@@ -241,7 +256,7 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     executeUpdate(
         connection,
         "UPDATE $_state SET body = ? WHERE id = 'context'",
-        (Object) new OutboxRecord.Context(context).encode(0));
+        (Object) new OutboxRecord.Context(context).encode());
     return context;
   }
 

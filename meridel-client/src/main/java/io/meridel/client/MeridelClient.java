@@ -123,9 +123,9 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   /**
-   * Drops the outbox's message with this {@link Outbox#ENTRY_ID_HEADER} the next time that a server
-   * refuses it, so that the later ones can pass. If a server had stored it without an answer, it is
-   * still delivered, and the later ones may then be delivered twice.
+   * Drops the outbox's message that {@link OutboxListener#onRefused} has named, the next time that
+   * a server refuses it, so that the later ones can pass. If a server had stored it without an
+   * answer, it is still delivered, and the later ones may then be delivered twice.
    */
   public void discardEntry(String entryId) {
     if (!(pipeline instanceof OutboxPipeline outboxPipeline)) {

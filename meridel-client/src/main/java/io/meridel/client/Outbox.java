@@ -2,20 +2,16 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.OutboxContext;
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.Token;
-import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.Subjects;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +24,16 @@ import org.jspecify.annotations.Nullable;
  * <p>It is thread-safe, and serves one client at a time. Close it after that client.
  */
 public abstract sealed class Outbox implements Closeable permits FileOutbox, JdbcOutbox {
-  /** Each message gets this header with a unique value, by which an app recognizes a repetition. */
-  public static final String ENTRY_ID_HEADER = "meridel-entry-id";
-
-  private static final int RANDOM_ID_BYTES = 12;
-  private static final int COUNTER_DIGITS = 12;
+  /**
+   * The header by which an app recognizes a repetition. Every message that a copy of the outbox
+   * could repeat has it, with a unique value.
+   */
+  public static final String ENTRY_ID_HEADER = OutboxEntryIds.HEADER_NAME;
 
   private final AtomicReference<@Nullable OutboxPipeline> pipeline = new AtomicReference<>();
-  private final AtomicLong entryCounter = new AtomicLong();
-  private final byte[] entryIdTemplate;
+  private final OutboxEntryIds entryIds = new OutboxEntryIds(new SecureRandom());
 
-  Outbox() {
-    byte[] prefix = new byte[RANDOM_ID_BYTES];
-    new SecureRandom().nextBytes(prefix);
-    String id = HexFormat.of().formatHex(prefix) + "0".repeat(COUNTER_DIGITS);
-    entryIdTemplate = Header.encodeAll(List.of(new Header(ENTRY_ID_HEADER, id)));
-  }
+  Outbox() {}
 
   /**
    * Stores a message, and returns once it is durable. It needs neither a client nor a server. The
@@ -82,23 +72,6 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
     }
   }
 
-  /** Returns the headers of {@code message} with a new entry id, which replaces a forwarded one. */
-  final byte[] encodeHeaders(OutgoingMessage message) {
-    List<Header> headers = message.headers();
-    byte[] own =
-        Header.encodeAll(
-            headers.isEmpty()
-                ? headers
-                : headers.stream().filter(each -> !each.name().equals(ENTRY_ID_HEADER)).toList());
-    byte[] encoded = Arrays.copyOf(own, own.length + entryIdTemplate.length);
-    System.arraycopy(entryIdTemplate, 0, encoded, own.length, entryIdTemplate.length);
-    int index = encoded.length;
-    for (long counter = entryCounter.incrementAndGet(); counter > 0; counter >>>= 4) {
-      encoded[--index] = (byte) Character.forDigit((int) (counter & 15), 16);
-    }
-    return encoded;
-  }
-
   /** An entry, and the cluster of its token, which is 0 for an empty one. */
   record CheckedEntry(OutboxEntry entry, long clusterId) {
     /** Returns the update that records the cluster in a store that has none. */
@@ -129,11 +102,17 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
             .join(after == null ? Frontier.EMPTY : after.requireCluster(clusterId));
     RunSender.checkTokenSize(token);
     byte[] subject = Subjects.encode(message.subject());
-    byte[] headers = encodeHeaders(message);
-    known.limits().checkLengths(subject.length, headers.length, message.payload().remaining());
+    byte[] headers = OutboxEntryIds.encodeOtherHeaders(message.headers());
+    known
+        .limits()
+        .checkLengths(
+            subject.length,
+            headers.length + OutboxEntryIds.HEADER_BYTES,
+            message.payload().remaining());
     MessageBlockBuilder block = new MessageBlockBuilder();
     block.add(subject, headers, message.payload());
     return new CheckedEntry(
-        new OutboxEntry(1, message.isRetained(), token, block.build()), clusterId);
+        entryIds.addHeaders(new OutboxEntry(1, message.isRetained(), token, block.build())),
+        clusterId);
   }
 }

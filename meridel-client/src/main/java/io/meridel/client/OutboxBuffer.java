@@ -2,8 +2,10 @@ package io.meridel.client;
 
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.client.protocol.OutboxStore.Row;
 import io.meridel.client.protocol.ProducerState.Refusal;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
@@ -61,6 +63,9 @@ final class OutboxBuffer {
     long chargedBytes;
     long position;
     boolean finished;
+
+    /** The pooled bytes of the entry. The relay may transmit them until they are stored. */
+    @Nullable ByteBuffer block;
 
     Run(PendingRun messages, long chargedBytes) {
       this.messages = messages;
@@ -129,7 +134,11 @@ final class OutboxBuffer {
       byte[] subject, byte[] headers, OutgoingMessage message, Consumer<PublishOutcome> callback) {
     ByteBuffer payload = message.payload();
     int contentBytes = headers.length + payload.remaining();
-    if (openRun != null && !openRun.hasFreeSpace(subject.length, contentBytes)) {
+    // The run must stay within its limit if the relay adds entry ids.
+    if (openRun != null
+        && !openRun.hasFreeSpace(
+            subject.length + (openRun.getCount() + 1) * OutboxEntryIds.HEADER_BYTES,
+            contentBytes)) {
       sealOpenRun();
     }
     PendingRun run = openRun;
@@ -159,9 +168,13 @@ final class OutboxBuffer {
     timedRuns.add(run);
     nextRunCapacity =
         Math.min(MessageLimits.MAX_RUN_BYTES, Math.max(2 * blockBytes, nextRunCapacity / 2));
+    run.block = messages.takeBlock();
     entrySink.accept(
         new OutboxEntry(
-            run.count, messages.hasRetained(), context.getFrontier(), messages.takeBlock()));
+            run.count,
+            messages.hasRetained(),
+            context.getFrontier(),
+            SharedBuffer.wrap(run.block)));
   }
 
   Refusal refuseNext(Refusal cause) {
@@ -192,8 +205,11 @@ final class OutboxBuffer {
     return openRun != null;
   }
 
-  boolean hasUnwrittenRuns() {
-    return !unwrittenRuns.isEmpty();
+  /** Returns the age of the oldest sealed message that the outbox lacks, or 0. */
+  long getUnwrittenNanos(long nowNanos) {
+    return unwrittenRuns.isEmpty()
+        ? 0
+        : nowNanos - unwrittenRuns.element().messages.getStartNanos();
   }
 
   void onAppended(long firstPosition, int runCount) {
@@ -243,6 +259,11 @@ final class OutboxBuffer {
     if (row.getLastPosition() < run.position + run.count - 1) {
       callbackExecutor.execute(report);
     } else {
+      if (run.block != null
+          && count == run.count
+          && outcomes.apply(0) instanceof PublishOutcome.Stored) {
+        BufferPool.recycle(run.block);
+      }
       finishRun(appendedRuns.remove(), report);
     }
   }
@@ -256,8 +277,7 @@ final class OutboxBuffer {
     }
   }
 
-  /** Reports unknown outcomes. Returns whether an unwritten run has used half of its timeout. */
-  boolean reportTimeouts(long nowNanos, String reason) {
+  void reportTimeouts(long nowNanos, String reason) {
     long timeoutNanos = options.publishTimeout.toNanos();
     while (!timedRuns.isEmpty()
         && (timedRuns.element().finished
@@ -269,12 +289,11 @@ final class OutboxBuffer {
         if (run.position > 0) {
           bufferedBytes -= run.chargedBytes - computeCallbackBytes(run.count);
           run.chargedBytes = computeCallbackBytes(run.count);
+          run.block = null;
           spaceReleased.signalAll();
         }
       }
     }
-    return !unwrittenRuns.isEmpty()
-        && nowNanos - unwrittenRuns.element().messages.getStartNanos() >= timeoutNanos / 2;
   }
 
   /** Leaves the messages that the outbox has without a final outcome. */
@@ -300,6 +319,7 @@ final class OutboxBuffer {
   /** Releases the run's space after its callbacks, so that slow callbacks cannot fill the heap. */
   private void finishRun(Run run, Runnable callbacks) {
     run.finished = true;
+    run.block = null;
     callbackExecutor.execute(
         () -> {
           callbacks.run();

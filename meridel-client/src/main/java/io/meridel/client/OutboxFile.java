@@ -9,10 +9,16 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
- * An append-only file of {@link OutboxRecord}s, each after its length (32 bits).
+ * An append-only file of {@link OutboxRecord}s, each after its length (32 bits). The length is
+ * negated if the next record belongs to the same write, which counts only as a whole.
  *
  * <p>The header has a magic text, and a synced length of the file with its complement. It is
  * updated after each sync and so never overstates. An invalid record below that length is damage,
@@ -23,53 +29,45 @@ import java.util.Arrays;
 final class OutboxFile implements Closeable {
   private static final byte[] MAGIC = "meridel-outbox-1".getBytes(StandardCharsets.US_ASCII);
   private static final int HEADER_BYTES = MAGIC.length + 2 * Long.BYTES;
+  private static final int MAX_WRITE_BYTES = 64 << 10;
 
   private final RandomAccessFile file;
   private long length = HEADER_BYTES;
-  private long syncedLength = HEADER_BYTES;
 
   /** The range of a record and its length prefix. */
   record Location(long offset, int length) {}
-
-  /** Receives the records of a file in order. */
-  interface Visitor {
-    void visitRecord(OutboxRecord record, Location location);
-  }
 
   OutboxFile(Path path) throws IOException {
     file = new RandomAccessFile(path.toFile(), "rw");
   }
 
   /**
-   * Reads all records and drops a torn tail. An empty file gets its header.
+   * Passes all records to {@code visitor}, and drops a torn tail. An empty file gets its header.
    *
    * @throws MalformedDataException if the file is damaged or not an outbox
    */
-  void recoverRecords(Visitor visitor) throws IOException {
+  void recoverRecords(BiConsumer<OutboxRecord, Location> visitor) throws IOException {
     long fileLength = file.length();
     if (fileLength == 0) {
       syncNewFile();
       return;
     }
-    long recordedLength = readRecordedLength(fileLength);
+    long syncedLength = readSyncedLength(fileLength);
     try {
-      while (length < Math.max(fileLength, recordedLength)) {
-        Location location = locateRecord(length, fileLength);
-        visitor.visitRecord(readRecord(location), location);
-        length += location.length;
+      while (length < Math.max(fileLength, syncedLength)) {
+        recoverWrite(fileLength, visitor);
       }
     } catch (MalformedDataException e) {
-      if (length < recordedLength) {
+      if (length < syncedLength) {
         throw new MalformedDataException(
-            "it is damaged or truncated at byte %d of %d (%s)"
-                .formatted(length, recordedLength, e.getMessage()));
+            "it is damaged or truncated after byte %d of %d (%s)"
+                .formatted(length, syncedLength, e.getMessage()));
       }
       file.setLength(length);
     }
-    if (length > recordedLength) {
+    if (length > syncedLength) {
       sync();
     }
-    syncedLength = length;
   }
 
   /** Throws {@link MalformedDataException} if the record is damaged. */
@@ -78,32 +76,40 @@ final class OutboxFile implements Closeable {
         readBytes(location.offset + Integer.BYTES, location.length - Integer.BYTES));
   }
 
-  static byte[] encodeRecord(OutboxRecord record) {
-    byte[] bytes = record.encode(Integer.BYTES);
-    return ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES).array();
+  /** Appends {@code records} as one write. */
+  List<Location> appendRecords(List<OutboxRecord> records) throws IOException {
+    List<Location> locations = new ArrayList<>();
+    List<ByteBuffer> sections = new ArrayList<>();
+    long offset = length;
+    for (OutboxRecord record : records) {
+      List<ByteBuffer> content = record.encodeSections();
+      int recordBytes = content.stream().mapToInt(ByteBuffer::remaining).sum();
+      locations.add(new Location(offset, Integer.BYTES + recordBytes));
+      offset += Integer.BYTES + recordBytes;
+      int prefix = locations.size() < records.size() ? -recordBytes : recordBytes;
+      sections.add(ByteBuffer.allocate(Integer.BYTES).putInt(0, prefix));
+      sections.addAll(content);
+    }
+    writeSections(sections, offset - length);
+    length = offset;
+    return locations;
   }
 
-  /** Appends the result of {@link #encodeRecord}. */
-  Location appendRecord(byte[] bytes) throws IOException {
-    file.seek(length);
-    file.write(bytes);
-    length += bytes.length;
-    return new Location(length - bytes.length, bytes.length);
-  }
-
+  /** Appends a record of {@code source} as a write of its own. */
   Location copyRecord(OutboxFile source, Location location) throws IOException {
-    return appendRecord(source.readBytes(location.offset, location.length));
+    ByteBuffer bytes = ByteBuffer.wrap(source.readBytes(location.offset, location.length));
+    writeSections(List.of(bytes.putInt(0, location.length - Integer.BYTES)), location.length);
+    length += location.length;
+    return new Location(length - location.length, location.length);
   }
 
   void sync() throws IOException {
     file.getFD().sync();
-    syncedLength = length;
     writeHeader();
   }
 
   /** Syncs a file that no recovery reads before this returns, so its header can come first. */
   void syncNewFile() throws IOException {
-    syncedLength = length;
     writeHeader();
     file.getFD().sync();
   }
@@ -111,7 +117,6 @@ final class OutboxFile implements Closeable {
   /** Durably removes what was appended after the file had {@code oldLength}, a synced length. */
   void truncate(long oldLength) throws IOException {
     length = oldLength;
-    syncedLength = oldLength;
     writeHeader();
     file.setLength(oldLength);
     file.getFD().sync();
@@ -126,7 +131,7 @@ final class OutboxFile implements Closeable {
     file.close();
   }
 
-  private long readRecordedLength(long fileLength) throws IOException {
+  private long readSyncedLength(long fileLength) throws IOException {
     byte[] header = readBytes(0, (int) Math.min(HEADER_BYTES, fileLength));
     if (!Arrays.equals(Arrays.copyOf(header, MAGIC.length), MAGIC)) {
       throw new MalformedDataException("it is not an outbox, or one of a later release");
@@ -138,14 +143,41 @@ final class OutboxFile implements Closeable {
     return lengths.getLong(MAGIC.length);
   }
 
-  private Location locateRecord(long offset, long fileLength) throws IOException {
-    long availableBytes = fileLength - offset - Integer.BYTES;
-    int recordBytes =
-        availableBytes < 0 ? 0 : ByteBuffer.wrap(readBytes(offset, Integer.BYTES)).getInt();
-    if (recordBytes <= 0 || recordBytes > Math.min(availableBytes, MessageLimits.MAX_BATCH_BYTES)) {
-      throw new MalformedDataException("incomplete record");
+  private void recoverWrite(long fileLength, BiConsumer<OutboxRecord, Location> visitor)
+      throws IOException {
+    Map<Location, OutboxRecord> records = new LinkedHashMap<>();
+    long offset = length;
+    for (long prefix = -1; prefix < 0; ) {
+      long availableBytes = fileLength - offset - Integer.BYTES;
+      prefix = availableBytes < 0 ? 0 : ByteBuffer.wrap(readBytes(offset, Integer.BYTES)).getInt();
+      if (prefix == 0
+          || Math.abs(prefix) > Math.min(availableBytes, MessageLimits.MAX_BATCH_BYTES)) {
+        throw new MalformedDataException("incomplete record");
+      }
+      Location location = new Location(offset, Integer.BYTES + (int) Math.abs(prefix));
+      records.put(location, readRecord(location));
+      offset += location.length;
     }
-    return new Location(offset, Integer.BYTES + recordBytes);
+    records.forEach((location, record) -> visitor.accept(record, location));
+    length = offset;
+  }
+
+  private void writeSections(List<ByteBuffer> sections, long byteCount) throws IOException {
+    byte[] chunk = new byte[(int) Math.min(MAX_WRITE_BYTES, byteCount)];
+    int filledBytes = 0;
+    file.seek(length);
+    for (ByteBuffer section : sections) {
+      while (section.hasRemaining()) {
+        int copiedBytes = Math.min(section.remaining(), chunk.length - filledBytes);
+        section.get(chunk, filledBytes, copiedBytes);
+        filledBytes += copiedBytes;
+        if (filledBytes == chunk.length) {
+          file.write(chunk);
+          filledBytes = 0;
+        }
+      }
+    }
+    file.write(chunk, 0, filledBytes);
   }
 
   private byte[] readBytes(long offset, int byteCount) throws IOException {
@@ -158,10 +190,6 @@ final class OutboxFile implements Closeable {
   private void writeHeader() throws IOException {
     file.seek(0);
     file.write(
-        ByteBuffer.allocate(HEADER_BYTES)
-            .put(MAGIC)
-            .putLong(syncedLength)
-            .putLong(~syncedLength)
-            .array());
+        ByteBuffer.allocate(HEADER_BYTES).put(MAGIC).putLong(length).putLong(~length).array());
   }
 }

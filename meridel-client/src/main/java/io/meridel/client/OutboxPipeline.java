@@ -4,6 +4,7 @@ import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.OutboxContext;
 import io.meridel.client.protocol.OutboxDependencies;
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.client.protocol.OutboxRelay;
 import io.meridel.client.protocol.OutboxStore;
 import io.meridel.client.protocol.OutboxStore.Row;
@@ -19,6 +20,7 @@ import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.Subjects;
 import java.io.IOException;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * messages collect while it writes, so that one sync serves many.
  */
 final class OutboxPipeline extends RunSender<OutboxEntry> {
+  /** How long a published message waits for its id before it goes to the outbox without one. */
+  private static final long ASSIGNMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** How long retained messages wait for a connection before they go to the outbox. */
   private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -146,8 +151,11 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
     Refusal refusal;
     try {
       byte[] subject = Subjects.encode(message.subject());
-      byte[] headers = outbox.encodeHeaders(message);
-      limits.checkLengths(subject.length, headers.length, message.payload().remaining());
+      byte[] headers = OutboxEntryIds.encodeOtherHeaders(message.headers());
+      limits.checkLengths(
+          subject.length,
+          headers.length + OutboxEntryIds.HEADER_BYTES,
+          message.payload().remaining());
       lock.lock();
       try {
         refusal = buffer.awaitSpace();
@@ -288,10 +296,11 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
   @Override
   void reportTimeouts(long nowNanos) {
     connectedAtNanos = connection == null ? connectedAtNanos : nowNanos;
-    boolean waitsTooLong =
-        buffer.reportTimeouts(nowNanos, connection == null ? "disconnected" : getUnknownReason());
-    if (waitsTooLong || (buffer.hasUnwrittenRuns() && isOffline())) {
-      relay.releaseSubmissions();
+    buffer.reportTimeouts(nowNanos, connection == null ? "disconnected" : getUnknownReason());
+    long waitNanos = buffer.getUnwrittenNanos(nowNanos);
+    boolean releasesAll = isOffline() || waitNanos >= options.publishTimeout.toNanos() / 2;
+    if (waitNanos > (releasesAll ? 0 : ASSIGNMENT_TIMEOUT_NANOS)) {
+      relay.releaseSubmissions(releasesAll);
       taskDue.signal();
     }
     if (relay.isContextDue(getNowMillis())) {
@@ -464,9 +473,9 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
     }
 
     @Override
-    public boolean onRefused(Row row, RefusalReason reason) {
+    public boolean onRefused(Row row, long sequence, RefusalReason reason) {
       OutgoingMessage message = OutboxBuffer.readMessages(row.entry()).get(0);
-      String entryId = message.headers().get(message.headers().size() - 1).value();
+      String entryId = new MessageId(boundProducer, sequence).toString();
       if (discardedIds.contains(entryId)) {
         return true;
       }

@@ -1,7 +1,6 @@
 package io.meridel.client;
 
 import io.meridel.client.protocol.RunBlock;
-import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
@@ -123,13 +122,14 @@ final class PendingRun implements RunBlock {
     BufferPool.recycle(payloads);
   }
 
-  /** Returns a copy of the block, and keeps only the callbacks. */
-  SharedBuffer takeBlock() {
-    SharedBuffer copy = block.build();
+  /** Returns a copy of the block from the {@link BufferPool}, and keeps only the callbacks. */
+  ByteBuffer takeBlock() {
+    ByteBuffer copy = BufferPool.acquire(block.size());
+    block.writeTo(copy);
     recycleBuffer();
     payloads = ByteBuffer.allocate(0);
     block = new MessageBlockBuilder();
-    return copy;
+    return copy.flip();
   }
 
   /** Reports the final outcome of the message at each index. */

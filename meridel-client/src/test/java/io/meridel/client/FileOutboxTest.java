@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.client.protocol.OutboxContext;
+import io.meridel.client.protocol.OutboxEntry;
 import io.meridel.client.protocol.OutboxState;
 import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.Frontier;
@@ -75,10 +76,14 @@ class FileOutboxTest {
   }
 
   @Test
-  void aWriteThatNeverReturnedIsDropped() throws IOException {
+  void aWriteThatNeverReturnedIsDroppedAsAWhole() throws IOException {
     enqueueMessages("hold");
     byte[] before = Files.readAllBytes(file);
-    enqueueMessages("torn");
+    try (FileOutbox outbox = FileOutbox.open(file)) {
+      OutboxEntry entry = outbox.getStore().readRows(1, 1, 1).get(0).entry();
+      List<OutboxStore.Row> rows = OutboxStore.Row.createRows(1, List.of(entry, entry));
+      assertThat(outbox.getStore().writeState(0, 11, ASSIGNED_STATE, rows)).isTrue();
+    }
     byte[] after = Files.readAllBytes(file);
     System.arraycopy(before, 0, after, 0, before.length);
     for (int length = before.length; length < after.length; length += 7) {
@@ -170,7 +175,7 @@ class FileOutboxTest {
       assertThat(outbox.getPendingCount()).isOne();
       assertThat(readMessages(outbox).get(0).headers())
           .singleElement()
-          .matches(header -> header.value().matches("[0-9a-f]{36}"));
+          .matches(header -> header.value().matches("[0-9a-f]{32}"));
     }
   }
 
@@ -187,7 +192,8 @@ class FileOutboxTest {
         new OutboxState.Progress(position, Frontier.EMPTY, Frontier.EMPTY);
     outbox
         .getStore()
-        .writeState(0, 0, new OutboxState(progress, OutboxState.EMPTY.producer(), List.of()));
+        .writeState(
+            0, 0, new OutboxState(progress, OutboxState.EMPTY.producer(), List.of()), List.of());
   }
 
   private static OutgoingMessage createMessage(String payload) {

@@ -6,6 +6,8 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
 import io.meridel.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,30 +29,35 @@ public sealed interface OutboxRecord {
   @Tag(3)
   record Context(OutboxContext context) implements OutboxRecord {}
 
-  /** Returns the stored form after {@code prefixBytes} bytes that the caller may fill. */
-  default byte[] encode(int prefixBytes) {
+  /** Returns views whose concatenation is the stored form. An entry's block is not copied. */
+  default List<ByteBuffer> encodeSections() {
     WireWriter fields = new WireWriter();
     CODEC.write(fields, this);
-    ByteBuffer block =
-        this instanceof Entry stored ? stored.entry().block().getView() : ByteBuffer.allocate(0);
-    int contentOffset = prefixBytes + Integer.BYTES;
-    ByteBuffer bytes = ByteBuffer.allocate(contentOffset + fields.size() + block.remaining());
-    bytes.position(contentOffset).put(fields.getView()).put(block);
-    return bytes.putInt(prefixBytes, computeChecksum(bytes.position(contentOffset))).array();
+    List<ByteBuffer> sections = new ArrayList<>(List.of(fields.getView()));
+    fields.getAttachments().forEach(block -> sections.add(block.getView()));
+    sections.add(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, computeChecksum(sections)));
+    return sections;
+  }
+
+  default byte[] encode() {
+    List<ByteBuffer> sections = encodeSections();
+    ByteBuffer bytes = ByteBuffer.allocate(sections.stream().mapToInt(ByteBuffer::remaining).sum());
+    sections.forEach(bytes::put);
+    return bytes.array();
   }
 
   /** Decodes a record that borrows {@code bytes}, or throws {@link MalformedDataException}. */
   static OutboxRecord decode(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    if (bytes.length <= Integer.BYTES || buffer.getInt() != computeChecksum(buffer.slice())) {
+    if (bytes.length <= Integer.BYTES || buffer.getInt() != computeChecksum(List.of(buffer))) {
       throw new MalformedDataException("checksum mismatch");
     }
     return CODEC.decode(SharedBuffer.wrap(buffer));
   }
 
-  private static int computeChecksum(ByteBuffer content) {
+  private static int computeChecksum(List<ByteBuffer> sections) {
     CRC32C checksum = new CRC32C();
-    checksum.update(content);
+    sections.forEach(section -> checksum.update(section.duplicate()));
     return (int) checksum.getValue();
   }
 }

@@ -1,6 +1,5 @@
 package io.meridel.client.protocol;
 
-import io.meridel.client.protocol.OutboxState.Assignment;
 import io.meridel.client.protocol.OutboxState.Progress;
 import io.meridel.client.protocol.OutboxStore.Row;
 import io.meridel.client.protocol.OutboxStore.Snapshot;
@@ -24,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No (id, sequence) ever has two contents or two pasts, even if the store is restored or cloned:
  *
  * <ul>
- *   <li>A message is read for transmission only after its assignment is durable, and only while the
- *       store still has that state's version.
+ *   <li>A message is transmitted only after its assignment is durable. It was written with that
+ *       state, or is read while the store still has the state's version.
  *   <li>Only the relay that drew an id assigns numbers of it, and only until one of its writes
  *       fails or the version changes. A fresh id follows once all assigned messages have outcomes.
  *   <li>A refused message is retried. Discarding it retires the id.
@@ -38,9 +37,6 @@ public final class OutboxRelay {
   private static final long TAKEOVER_TIMEOUT_MILLIS = 3000;
   private static final long RETRY_DELAY_MILLIS = 500;
   private static final long CONTEXT_INTERVAL_MILLIS = 200;
-
-  /** Bounds the state's size. While all are open, the next assignment covers more messages. */
-  private static final int MAX_ASSIGNMENT_COUNT = 16;
 
   private static final int MAX_READ_BYTES = 4 << 20;
 
@@ -64,7 +60,7 @@ public final class OutboxRelay {
         Row row, ServerFrame.Stored stored, List<FirstCopy> firstCopies, Runnable confirmation);
 
     /** Returns whether to discard the first message of {@code row}, which is otherwise retried. */
-    boolean onRefused(Row row, RefusalReason reason);
+    boolean onRefused(Row row, long sequence, RefusalReason reason);
 
     void onDiscarded(Row row, RefusalReason reason);
 
@@ -95,6 +91,7 @@ public final class OutboxRelay {
   private final OutboxDependencies dependencies = new OutboxDependencies();
   private final OutboxSubmissions submissions = new OutboxSubmissions();
   private final OutboxWindow window;
+  private final OutboxEntryIds entryIds;
 
   /** The store's version, state and last position, as last read or written. */
   private long version;
@@ -113,7 +110,7 @@ public final class OutboxRelay {
 
   private @Nullable Discard discard;
 
-  /** A write that has failed, until a snapshot shows whether it took effect. */
+  /** A write that has not succeeded, until a snapshot shows what the store has. */
   private @Nullable Write uncertainWrite;
 
   private boolean taskRunning;
@@ -148,6 +145,7 @@ public final class OutboxRelay {
     this.contextKeeper = new OutboxContextKeeper(context);
     this.freshProducer = ProducerId.generate(random, user);
     this.producer = freshProducer;
+    this.entryIds = new OutboxEntryIds(random);
   }
 
   /** Returns the state whose runs the caller transmits. Outcomes go through this class. */
@@ -168,10 +166,7 @@ public final class OutboxRelay {
     contextKeeper.setCluster(clusterId, limits);
   }
 
-  /**
-   * Queues an entry for the store. Its retained messages also replace what the server has delivered
-   * by now, so it first waits for that answer or for {@link #releaseSubmissions}.
-   */
+  /** Queues an entry for the store. It waits for its id, or for {@link #releaseSubmissions}. */
   public void submitEntry(OutboxEntry entry) {
     submissions.addEntry(entry);
     dependencies.addContact(producerState.getContact());
@@ -180,9 +175,12 @@ public final class OutboxRelay {
     }
   }
 
-  /** Lets the submitted entries go to the store with the server's last known frontier. */
-  public void releaseSubmissions() {
-    submissions.releaseAll(producerState.getContact().getFrontier());
+  /**
+   * Lets the submitted entries go to the store without ids. A retained one keeps waiting for the
+   * server's frontier, unless {@code all} gives it the last known one.
+   */
+  public void releaseSubmissions(boolean all) {
+    submissions.releaseEntries(all, producerState.getContact().getFrontier());
   }
 
   /** Records that this client's app has added an entry itself, which may commit later. */
@@ -202,7 +200,7 @@ public final class OutboxRelay {
   /** Leaves only the tasks that save what is in memory. */
   public void stop() {
     stopping = true;
-    releaseSubmissions();
+    releaseSubmissions(true);
   }
 
   /**
@@ -258,7 +256,7 @@ public final class OutboxRelay {
     if (retry != ProducerState.Retry.AFTER_DELAY
         || refused.reason() == RefusalReason.CATCHING_UP
         || producerState.getInFlightRunCount() > 0
-        || !listener.onRefused(window.getOldestRow(), refused.reason())) {
+        || !listener.onRefused(window.getOldestRow(), refused.firstSequence(), refused.reason())) {
       return retry;
     }
     discard = new Discard(window.getOldestRow(), refused.reason());
@@ -396,79 +394,101 @@ public final class OutboxRelay {
 
   /** Only the relay that sends an entry can report its outcome, so it first writes its version. */
   private @Nullable Task pollAppendTask() {
-    List<OutboxEntry> entries = ownsVersion ? submissions.listReadyEntries() : List.of();
+    List<OutboxEntry> entries = ownsVersion ? submissions.listReleasedEntries() : List.of();
     if (entries.isEmpty()) {
       return null;
     }
     return createTask(
-        store -> store.appendEntries(entries),
+        store -> store.appendEntries(entries.stream().map(entryIds::addHeaders).toList()),
         position -> {
           if (position <= lastPosition) {
             deactivate();
           }
-          lastPosition = position - 1;
-          entries.forEach(entry -> lastPosition += submissions.removeOldest().count());
-          listener.onAppended(position, entries.size());
+          applyAppend(position, entries.size());
           if (!active) {
             listener.onReplaced();
           }
         },
-        error -> {
-          if (error instanceof OutboxStore.RejectedException) {
-            // The store may still take the smaller writes that empty it.
-            failSubmissions(0, error);
-          } else {
-            ownsProducer = false;
-            failTask(entries.size(), error);
-          }
-        });
+        error -> failWrite(entries.size(), error));
+  }
+
+  private void applyAppend(long position, int entryCount) {
+    lastPosition = position - 1;
+    for (int index = 0; index < entryCount; index++) {
+      lastPosition += submissions.removeOldest().count();
+    }
+    listener.onAppended(position, entryCount);
   }
 
   private @Nullable Task pollWriteTask() {
     if (!active || (discard != null && !window.getConfirmed().equals(window.getAcknowledged()))) {
       return null;
     }
-    OutboxState next = createNextState();
-    if (next.equals(state) && (ownsVersion || submissions.isEmpty())) {
-      return null;
+    OutboxState next =
+        discard == null
+            ? state.withProgress(window.getConfirmed())
+            : skipMessage(discard.row.position());
+    List<Row> newRows = List.of();
+    if (!stopping && discard == null && (ownsProducer || next.assignments().isEmpty())) {
+      long position = Math.max(dependencies.getPosition(), next.getAssignedPosition());
+      if (position == lastPosition) {
+        newRows = Row.createRows(position, submissions.listAnsweredEntries());
+        position += newRows.stream().mapToLong(row -> row.entry().count()).sum();
+      }
+      if (position > next.getAssignedPosition()) {
+        next =
+            (ownsProducer ? next : next.withProducer(takeFreshProducer(), user))
+                .withAssignment(position, dependencies.getFrontier());
+      }
     }
-    if (!next.producer().equals(state.producer())) {
-      freshProducer = ProducerId.generate(random, user);
-    }
+    return next.equals(state) && (ownsVersion || submissions.listReleasedEntries().isEmpty())
+        ? null
+        : createWriteTask(new Write(random.nextLong(), next, discard != null), newRows);
+  }
+
+  private OutboxState skipMessage(long position) {
+    Progress confirmed = window.getConfirmed();
+    return state
+        .withProgress(new Progress(position, confirmed.token(), confirmed.retainedToken()))
+        .withProducer(takeFreshProducer(), user);
+  }
+
+  private ProducerId takeFreshProducer() {
+    ProducerId taken = freshProducer;
+    freshProducer = ProducerId.generate(random, user);
+    return taken;
+  }
+
+  private Task createWriteTask(Write write, List<Row> newRows) {
     long expectedVersion = version;
-    Write write = new Write(random.nextLong(), next, discard != null);
     return createTask(
-        store -> store.writeState(expectedVersion, write.version, write.state),
+        store -> store.writeState(expectedVersion, write.version, write.state, newRows),
         written -> {
-          if (written) {
-            applyWrite(write);
-          } else {
-            deactivate();
+          if (!written) {
+            // The snapshot shows whether the version or only the last position has changed.
+            uncertainWrite = write;
+            return;
+          }
+          applyWrite(write);
+          if (!newRows.isEmpty()) {
+            applyAppend(newRows.get(0).position(), newRows.size());
+            window.adoptRows(newRows, state);
           }
         },
         error -> {
-          ownsProducer = false;
           uncertainWrite = write;
-          failTask(0, error);
+          failWrite(newRows.size(), error);
         });
   }
 
-  private OutboxState createNextState() {
-    Progress confirmed = window.getConfirmed();
-    if (discard != null) {
-      return state
-          .withProgress(
-              new Progress(discard.row.position(), confirmed.token(), confirmed.retainedToken()))
-          .withProducer(freshProducer, user);
+  private void failWrite(int entryCount, IOException error) {
+    if (error instanceof OutboxStore.RejectedException && entryCount > 0) {
+      // The store may still take the smaller writes that empty it.
+      failSubmissions(0, error);
+    } else {
+      ownsProducer = false;
+      failTask(entryCount, error);
     }
-    OutboxState next = state.withProgress(confirmed);
-    if (stopping
-        || dependencies.getPosition() <= next.getAssignedPosition()
-        || next.assignments().size() >= (ownsProducer ? MAX_ASSIGNMENT_COUNT : 1)) {
-      return next;
-    }
-    return (ownsProducer ? next : next.withProducer(freshProducer, user))
-        .withAssignment(new Assignment(dependencies.getPosition(), dependencies.getFrontier()));
   }
 
   private void applyWrite(Write write) {

@@ -14,6 +14,8 @@ import java.util.List;
  * @param assignments ascending, and all above {@code progress}
  */
 public record OutboxState(Progress progress, Producer producer, List<Assignment> assignments) {
+  private static final int MAX_ASSIGNMENT_COUNT = 4;
+
   public static final OutboxState EMPTY =
       new OutboxState(
           new Progress(0, Frontier.EMPTY, Frontier.EMPTY),
@@ -69,9 +71,14 @@ public record OutboxState(Progress progress, Producer producer, List<Assignment>
         progress, new Producer(id, user, progress.position, progress.retainedToken), assignments);
   }
 
-  OutboxState withAssignment(Assignment assignment) {
+  /** At the limit the last assignment grows. A resend may follow more than its first copy did. */
+  OutboxState withAssignment(long lastPosition, Frontier dependency) {
     List<Assignment> extended = new ArrayList<>(assignments);
-    extended.add(assignment);
+    Frontier merged =
+        extended.size() < MAX_ASSIGNMENT_COUNT
+            ? Frontier.EMPTY
+            : extended.remove(extended.size() - 1).dependency;
+    extended.add(new Assignment(lastPosition, dependency.join(merged)));
     return new OutboxState(progress, producer, List.copyOf(extended));
   }
 }

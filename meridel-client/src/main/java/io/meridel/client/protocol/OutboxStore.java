@@ -1,6 +1,7 @@
 package io.meridel.client.protocol;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -20,12 +21,23 @@ public interface OutboxStore {
 
   /** An entry whose first message has {@code position}. */
   record Row(long position, OutboxEntry entry) {
+    /** Gives {@code entries} the positions after {@code lastPosition}. */
+    public static List<Row> createRows(long lastPosition, List<OutboxEntry> entries) {
+      List<Row> rows = new ArrayList<>();
+      long position = lastPosition + 1;
+      for (OutboxEntry entry : entries) {
+        rows.add(new Row(position, entry));
+        position += entry.count();
+      }
+      return rows;
+    }
+
     public long getLastPosition() {
       return position + entry.count() - 1;
     }
   }
 
-  /** An append has failed, and has certainly stored nothing. */
+  /** A write has failed, and has certainly stored nothing. */
   final class RejectedException extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -47,11 +59,22 @@ public interface OutboxStore {
   long appendEntries(List<OutboxEntry> entries) throws IOException;
 
   /**
-   * Replaces the state, and deletes the entries within its progress. Returns false and changes
-   * nothing unless the store has {@code expectedVersion} and all positions that {@code state}
+   * Replaces the state, appends {@code newRows}, and deletes the entries within the state's
+   * progress. Returns false and changes nothing unless the store has {@code expectedVersion}, and
+   * {@code canApply} holds for its last position.
+   */
+  boolean writeState(long expectedVersion, long version, OutboxState state, List<Row> newRows)
+      throws IOException;
+
+  /**
+   * Returns whether {@code newRows} continue a store, which then has all that {@code state}
    * assigns.
    */
-  boolean writeState(long expectedVersion, long version, OutboxState state) throws IOException;
+  static boolean canApply(long lastPosition, OutboxState state, List<Row> newRows) {
+    return newRows.isEmpty()
+        ? state.getAssignedPosition() <= lastPosition
+        : newRows.get(0).position() == lastPosition + 1;
+  }
 
   /**
    * Returns the rows from the one that contains {@code firstPosition} on. It stops at {@code

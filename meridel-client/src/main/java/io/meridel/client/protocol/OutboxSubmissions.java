@@ -4,28 +4,33 @@ import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The published entries that the store does not have yet. Like a message without an outbox, a
- * retained one replaces what its server has delivered, so it first waits for that answer.
+ * The published entries that the store does not have yet. They wait for the server's frontier, so
+ * that one write stores them with their ids, unless the caller releases them first. Like a message
+ * without an outbox, a retained one replaces the values in that frontier.
  */
 final class OutboxSubmissions {
   private final Deque<Submission> submissions = new ArrayDeque<>();
 
   private static final class Submission {
     OutboxEntry entry;
-    boolean awaitsAnswer;
+    boolean answered;
+    boolean released;
     OutboxDependencies.@Nullable Query query;
 
     Submission(OutboxEntry entry) {
       this.entry = entry;
-      this.awaitsAnswer = entry.hasRetained();
     }
 
-    void release(Frontier frontier) {
-      if (awaitsAnswer) {
-        awaitsAnswer = false;
+    boolean needsAnswer() {
+      return !answered && !released;
+    }
+
+    void includeReplacedValues(Frontier frontier) {
+      if (needsAnswer() && entry.hasRetained()) {
         entry = entry.joinToken(frontier);
       }
     }
@@ -40,7 +45,7 @@ final class OutboxSubmissions {
   }
 
   boolean needsAnswer() {
-    return submissions.stream().anyMatch(submission -> submission.awaitsAnswer);
+    return submissions.stream().anyMatch(Submission::needsAnswer);
   }
 
   void onQuery(OutboxDependencies.Query query) {
@@ -48,20 +53,31 @@ final class OutboxSubmissions {
   }
 
   void onAnswer(OutboxDependencies.Query query, Frontier answer) {
-    submissions.stream()
-        .filter(submission -> query.equals(submission.query))
-        .forEach(submission -> submission.release(answer));
+    for (Submission submission : submissions) {
+      if (query.equals(submission.query)) {
+        submission.includeReplacedValues(answer);
+        submission.answered = true;
+      }
+    }
   }
 
-  void releaseAll(Frontier frontier) {
-    submissions.forEach(submission -> submission.release(frontier));
+  /** Releases all, or only those before the first retained entry that has no answer. */
+  void releaseEntries(boolean all, Frontier lastFrontier) {
+    for (Submission submission : submissions) {
+      if (!all && submission.needsAnswer() && submission.entry.hasRetained()) {
+        return;
+      }
+      submission.includeReplacedValues(lastFrontier);
+      submission.released = true;
+    }
   }
 
-  List<OutboxEntry> listReadyEntries() {
-    return submissions.stream()
-        .takeWhile(submission -> !submission.awaitsAnswer)
-        .map(submission -> submission.entry)
-        .toList();
+  List<OutboxEntry> listAnsweredEntries() {
+    return listPrefix(submission -> submission.answered);
+  }
+
+  List<OutboxEntry> listReleasedEntries() {
+    return listPrefix(submission -> submission.released);
   }
 
   OutboxEntry removeOldest() {
@@ -70,5 +86,9 @@ final class OutboxSubmissions {
 
   void clear() {
     submissions.clear();
+  }
+
+  private List<OutboxEntry> listPrefix(Predicate<Submission> condition) {
+    return submissions.stream().takeWhile(condition).map(submission -> submission.entry).toList();
   }
 }

@@ -7,7 +7,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
@@ -16,6 +15,10 @@ import java.util.List;
  */
 final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
   private static final int MAX_LOADED_BYTES = 16 << 20;
+
+  /** Published rows are in memory already, and the default buffer of a client fits in this. */
+  private static final int MAX_ADOPTED_BYTES = 96 << 20;
+
   private static final int RUN_OVERHEAD_BYTES = 1024;
 
   private final OutboxRelay.Listener listener;
@@ -115,6 +118,15 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
     loadedBytes += computeMemoryBytes(row);
   }
 
+  /** Takes rows that {@code state} has just stored, if they are next. Others are read when due. */
+  void adoptRows(List<Row> newRows, OutboxState state) {
+    for (Row row : newRows) {
+      if (row.position() == loadedPosition + 1 && loadedBytes < MAX_ADOPTED_BYTES) {
+        loadRow(row, state);
+      }
+    }
+  }
+
   void applyOutcome(ServerFrame.Stored stored, List<FirstCopy> storedFirstCopies) {
     firstCopies = storedFirstCopies;
     producerState.onStored(stored, storedFirstCopies);
@@ -176,11 +188,7 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
   }
 
   private static List<Row> splitRow(Row row) {
-    List<Row> parts = new ArrayList<>();
-    for (OutboxEntry part : row.entry().splitMessages()) {
-      parts.add(new Row(row.position() + parts.size(), part));
-    }
-    return parts;
+    return Row.createRows(row.position() - 1, row.entry().splitMessages());
   }
 
   private static long computeMemoryBytes(Row row) {

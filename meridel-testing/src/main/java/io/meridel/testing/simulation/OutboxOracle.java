@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the apps of an outbox run did, and the promises about it. It knows no token or position. */
@@ -46,6 +47,9 @@ final class OutboxOracle {
 
     /** Whether a restored or cloned outbox may give it a second id. */
     boolean repeatable;
+
+    /** Whether two lineages may each retire its id, so that it repeats without an entry id. */
+    boolean followsDiscard;
 
     private Message(int index, boolean hold, @Nullable Message releasedHold) {
       this.index = index;
@@ -83,7 +87,14 @@ final class OutboxOracle {
   }
 
   Message identifyMessage(MessageReader reader) {
-    return messages.get(Integer.parseInt(reader.getHeaders().getLast().value()));
+    return messages.get(Integer.parseInt(findHeader(reader, "index").orElseThrow()));
+  }
+
+  static Optional<String> findHeader(MessageReader reader, String name) {
+    return reader.getHeaders().stream()
+        .filter(header -> header.name().equals(name))
+        .map(Header::value)
+        .findFirst();
   }
 
   List<Message> identifyMessages(OutboxEntry entry) {
@@ -109,7 +120,10 @@ final class OutboxOracle {
   }
 
   /** {@code reader} has not recorded this delivery yet. */
-  void checkDelivery(OutboxReader reader, Message message) {
+  void checkDelivery(OutboxReader reader, Message message, boolean hasEntryId) {
+    require(
+        hasEntryId || message.followsDiscard || !reader.hasDelivered(message),
+        () -> reader + " delivers " + message + " twice, with no entry id");
     require(!message.forbidden, () -> reader + " delivers the discarded " + message);
     require(
         message.repeatable || !reader.hasDelivered(message),

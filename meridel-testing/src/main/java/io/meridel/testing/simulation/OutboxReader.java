@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.core.Subscription;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
@@ -91,7 +92,8 @@ final class OutboxReader {
       long sequence = messages.firstSequence() + offset;
       reader.advanceTo(Math.toIntExact(sequence - batch.header().firstSequence()));
       OutboxOracle.Message message = oracle.identifyMessage(reader);
-      oracle.checkDelivery(this, message);
+      oracle.checkDelivery(
+          this, message, OutboxOracle.findHeader(reader, OutboxEntryIds.HEADER_NAME).isPresent());
       counters.increment(hasDelivered(message) ? "outbox repetitions" : "outbox deliveries");
       deliveredIndexes.set(message.index);
       deliveries.add(new Delivery(message, batch.header().getToken(sequence)));

@@ -4,6 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.core.Publisher;
 import io.meridel.testing.simulation.OutboxOracle.Message;
 import io.meridel.wire.Frontier;
@@ -158,6 +159,7 @@ final class OutboxWorkload {
   /** One database, and the processes that share it. */
   private final class App {
     final SimulatedOutboxStore store;
+    final OutboxEntryIds entryIds = new OutboxEntryIds(random);
     final List<SimulatedRelay> relays = new ArrayList<>();
 
     App(SimulatedOutboxStore store) {
@@ -233,7 +235,9 @@ final class OutboxWorkload {
         relay.submitEntry(OutboxOracle.createEntry(run, token));
         return;
       }
-      OutboxEntry entry = OutboxOracle.createEntry(run, token.join(store.getContext().frontier()));
+      OutboxEntry entry =
+          entryIds.addHeaders(
+              OutboxOracle.createEntry(run, token.join(store.getContext().frontier())));
       relay.onEnqueued();
       // Transactions overlap, commit in another order than they start, and may roll back.
       if (random.nextInt(10) > 0) {

@@ -48,6 +48,7 @@ final class SimulatedOutboxStore implements OutboxStore {
     boolean followsDiscard = false;
     for (int index = (int) state.progress().position(); index < messages.size(); index++) {
       followsDiscard |= messages.get(index).forbidden;
+      messages.get(index).followsDiscard |= followsDiscard;
       messages.get(index).repeatable |= followsDiscard || index >= state.getAssignedPosition();
     }
   }
@@ -99,13 +100,20 @@ final class SimulatedOutboxStore implements OutboxStore {
   }
 
   @Override
-  public boolean writeState(long expectedVersion, long newVersion, OutboxState newState)
+  public boolean writeState(
+      long expectedVersion, long newVersion, OutboxState newState, List<Row> newRows)
       throws IOException {
+    if (!newRows.isEmpty() && environment.drawChance(errorProbability)) {
+      throw new RejectedException("the outbox is full", true);
+    }
     return runCall(
         () -> {
-          if (version != expectedVersion || newState.getAssignedPosition() > messages.size()) {
+          if (version != expectedVersion
+              || !OutboxStore.canApply(messages.size(), newState, newRows)) {
             return false;
           }
+          environment.counters().add("outbox entries stored with ids", newRows.size());
+          commitEntries(newRows.stream().map(Row::entry).toList());
           version = newVersion;
           state = newState;
           rows.removeIf(row -> row.getLastPosition() <= newState.progress().position());

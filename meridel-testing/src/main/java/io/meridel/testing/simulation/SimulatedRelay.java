@@ -135,8 +135,8 @@ final class SimulatedRelay {
       progressMicros = environment.getNowMicros();
       state.setServer(server.getName(), server.getInfo().site());
     }
-    if (environment.drawChance(0.02)) {
-      relay.releaseSubmissions();
+    if (environment.drawChance(0.05)) {
+      relay.releaseSubmissions(environment.random().nextBoolean());
     }
     while (!confirmations.isEmpty() && environment.drawChance(0.9)) {
       confirmations.remove().run();
@@ -338,7 +338,7 @@ final class SimulatedRelay {
     }
 
     @Override
-    public boolean onRefused(Row row, RefusalReason reason) {
+    public boolean onRefused(Row row, long sequence, RefusalReason reason) {
       return oracle.identifyMessages(row.entry()).getFirst().forbidden
           && environment.random().nextBoolean();
     }

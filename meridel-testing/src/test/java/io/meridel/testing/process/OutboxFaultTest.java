@@ -11,6 +11,7 @@ import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.JavaCommands;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
+import io.meridel.wire.message.Header;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -208,7 +210,9 @@ class OutboxFaultTest {
     for (Message message : messages) {
       String line = getHeader(message, "number");
       String worker = line.split(" ", 2)[0];
-      if (!entryIds.add(getHeader(message, Outbox.ENTRY_ID_HEADER))) {
+      String entryId =
+          findHeader(message, Outbox.ENTRY_ID_HEADER).orElse(message.getId().toString());
+      if (!entryIds.add(entryId)) {
         assertThat(worker).as("%s repeats %s", server, line).startsWith("copied");
         continue;
       }
@@ -232,11 +236,14 @@ class OutboxFaultTest {
   }
 
   private static String getHeader(Message message, String name) {
+    return findHeader(message, name).orElseThrow();
+  }
+
+  private static Optional<String> findHeader(Message message, String name) {
     return message.getHeaders().stream()
         .filter(header -> header.name().equals(name))
         .findFirst()
-        .orElseThrow()
-        .value();
+        .map(Header::value);
   }
 
   private List<String> readPrintedLines() throws IOException {

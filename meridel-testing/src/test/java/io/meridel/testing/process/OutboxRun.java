@@ -123,7 +123,8 @@ class OutboxRun {
       String server = "site" + site + "-" + (1 + index % 2);
       byte[] payload = {(byte) site};
       apps.add(
-          () -> runSession(name, server, client -> client.publish("crowd/" + name, payload).join()));
+          () ->
+              runSession(name, server, client -> client.publish("crowd/" + name, payload).join()));
     }
     try (ExecutorService executor = Executors.newFixedThreadPool(100)) {
       for (Future<PublishOutcome> outcome : executor.invokeAll(apps)) {
