@@ -36,10 +36,9 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   private static final long MIN_COMPACTED_BYTES = 4 << 20;
 
-  /** Compaction then writes at most one byte for every four that were appended. */
-  private static final int MAX_SIZE_FACTOR = 5;
+  private static final long MAX_SLACK_BYTES = 512 << 20;
 
-  /** Closing any descriptor of a file ends the process's POSIX lock, so none opens it twice. */
+/** Closing any descriptor of a file ends the process's POSIX lock, so none opens it twice. */
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
@@ -262,7 +261,9 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   /** The triggering write is already durable, so a failure here only delays the compaction. */
   private void compactIfDue() {
-    if (file.getLength() < Math.max(minCompactedLength, MAX_SIZE_FACTOR * chargedBytes)) {
+    // The slack keeps the copied bytes near a tenth of the appended ones for a client's full buffer.
+    long slackBytes = Math.min(8 * chargedBytes, MAX_SLACK_BYTES);
+    if (file.getLength() < Math.max(minCompactedLength, 2 * chargedBytes + slackBytes)) {
       return;
     }
     try {

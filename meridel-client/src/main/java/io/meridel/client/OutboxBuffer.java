@@ -88,14 +88,14 @@ final class OutboxBuffer {
     this.entrySink = entrySink;
   }
 
-  /** Returns the messages of {@code entry}, whose payloads are views of it. */
+  /** Returns copies of the messages of {@code entry}. */
   static List<OutgoingMessage> readMessages(OutboxEntry entry) {
     List<OutgoingMessage> messages = new ArrayList<>();
     for (MessageReader reader = entry.createReader(); reader.advance(); ) {
       messages.add(
           new OutgoingMessage(
               reader.getSubject(),
-              reader.getPayloadView().asReadOnlyBuffer(),
+              ByteBuffer.wrap(reader.copyPayload()),
               reader.getHeaders(),
               null));
     }
