@@ -38,7 +38,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   private static final long MAX_SLACK_BYTES = 512 << 20;
 
-/** Closing any descriptor of a file ends the process's POSIX lock, so none opens it twice. */
+  /** Closing any descriptor of a file ends the process's POSIX lock, so none opens it twice. */
   private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
@@ -261,7 +261,8 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   /** The triggering write is already durable, so a failure here only delays the compaction. */
   private void compactIfDue() {
-    // The slack keeps the copied bytes near a tenth of the appended ones for a client's full buffer.
+    // The slack keeps the copied bytes near a tenth of the appended ones for a client's full
+    // buffer.
     long slackBytes = Math.min(8 * chargedBytes, MAX_SLACK_BYTES);
     if (file.getLength() < Math.max(minCompactedLength, 2 * chargedBytes + slackBytes)) {
       return;

@@ -27,7 +27,9 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
   /** One row for each run of {@link #producerState}. */
   private final Deque<Row> rows = new ArrayDeque<>();
 
+  /** The last position in {@link #rows} or with an outcome, or -1 after {@link #dropRuns}. */
   private long loadedPosition;
+
   private long loadedBytes;
   private List<FirstCopy> firstCopies = List.of();
 
@@ -81,8 +83,11 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
     return rows.getFirst();
   }
 
-  /** Ends the session and drops all runs. The outcomes so far can still be confirmed. */
+  /**
+   * Ends the session, and takes no row until a reset. The outcomes so far can still be confirmed.
+   */
   void dropRuns() {
+    loadedPosition = -1;
     rows.clear();
     loadedBytes = 0;
     producerState.restart(1, Frontier.EMPTY);
@@ -105,6 +110,11 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
           .skip(loadedPosition + 1 - row.position())
           .forEach(part -> loadRow(part, state));
       return;
+    }
+    long sequence = row.position() - state.producer().basePosition();
+    if (sequence != producerState.getNextSequence()) {
+      throw new IllegalStateException(
+          "the row with sequence " + sequence + " would get " + producerState.getNextSequence());
     }
     OutboxEntry entry = row.entry();
     producerState.enqueueFixed(
