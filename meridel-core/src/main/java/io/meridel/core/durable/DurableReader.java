@@ -70,6 +70,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
   private @Nullable Messages polledMessages;
+  private boolean readsHistory;
   private boolean loading;
   private boolean unreadable;
   private boolean closed;
@@ -107,6 +108,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
           continue;
         }
         if (!(event instanceof Trimmed end)) {
+          readsHistory |= event != null || journalReader.isAtHead();
           return event;
         }
         // A second end at the same floor is not one that the files can bridge.
@@ -149,6 +151,11 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     }
   }
 
+  /** Returns whether it is open, and has not yet read in the history. */
+  boolean needsSpillFiles() {
+    return !closed && !readsHistory;
+  }
+
   @Override
   public boolean isReadingSpillFiles() {
     return journalReader == null;
@@ -163,6 +170,13 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   @Override
   public boolean isUnobtainable(Messages messages) {
     return journalReader != null && journalReader.isUnobtainable(messages);
+  }
+
+  @Override
+  public int estimateBatchBytes(Messages messages) {
+    return journalReader != null
+        ? journalReader.estimateBatchBytes(messages)
+        : Subscription.super.estimateBatchBytes(messages);
   }
 
   @Override
@@ -259,7 +273,8 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
 
   private Subscription openJournalReader() {
     Subscription reader = journalOpener.apply(cursor);
-    if (SessionPins.isPinName(name) || pins.findFilteredCopy(name) != null) {
+    if (!WaitingReaders.isPinName(name)
+        && (SessionPins.isPinName(name) || pins.findFilteredCopy(name) != null)) {
       reader.allowTrimming();
     }
     return reader;

@@ -1,5 +1,7 @@
 package io.meridel.core.durable;
 
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
@@ -132,6 +134,26 @@ final class FilteredCopies {
 
   boolean hasAcknowledged(Member member, Frontier messages) {
     return streams.implies(member.getCopy().cursor(), messages);
+  }
+
+  /**
+   * Returns, for those of {@code filters} that a waiting reader has, the batches that all their
+   * members have acknowledged. The backlog that such a reader covers alternates with live messages.
+   */
+  Map<String, Set<Frontier>> findBatchesCoveredByWaiters(
+      Set<String> filters, Supplier<List<Frontier>> batchEnds) {
+    Map<String, Set<Frontier>> endsByFilter = new HashMap<>();
+    for (String filter : filters) {
+      Set<Member> members = getMembers(filter);
+      if (members.stream().anyMatch(member -> WaitingReaders.isPinName(member.getCopy().name()))) {
+        endsByFilter.put(
+            filter,
+            batchEnds.get().stream()
+                .filter(end -> members.stream().allMatch(member -> hasAcknowledged(member, end)))
+                .collect(Collectors.toSet()));
+      }
+    }
+    return endsByFilter;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.meridel.core.durable;
 
+import java.util.function.BiPredicate;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.subscription.BatchSource;
@@ -139,10 +140,23 @@ final class ScanStep {
     return matches;
   }
 
-  void copyMatches(FilterTrie<String> trie, Set<String> neededFilters, ChunkBuilder builder) {
+  /** Returns the last message of each batch, as a frontier. */
+  List<Frontier> listBatchEnds() {
+    return items.stream()
+        .map(item -> Frontier.of(item.delivery().stream(), item.delivery().lastSequence()))
+        .toList();
+  }
+
+  /** {@code isNeeded} gets a filter and an element of {@link #listBatchEnds}. */
+  void copyMatches(
+      FilterTrie<String> trie, BiPredicate<String, Frontier> isNeeded, ChunkBuilder builder) {
     try (BatchAssembler assembler = new BatchAssembler(Compression.ZSTD)) {
       forEachEntry(
-          source -> builder.addBatch(source, trie, neededFilters::contains, assembler),
+          source -> {
+            BatchHeader header = source.batch().header();
+            Frontier end = Frontier.of(header.stream(), header.computeLastSequence());
+            builder.addBatch(source, trie, filter -> isNeeded.test(filter, end), assembler);
+          },
           builder::addLoss);
     }
   }

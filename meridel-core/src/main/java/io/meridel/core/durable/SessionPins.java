@@ -1,5 +1,7 @@
 package io.meridel.core.durable;
 
+import java.util.function.Function;
+import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.journal.JournalRecord;
@@ -49,6 +51,7 @@ public final class SessionPins implements SessionHistory {
   private final DurablePins pins;
   private final SessionQuota quota;
   private final ClientSessions sessions;
+  private final WaitingReaders waitingReaders = new WaitingReaders();
   private final ArrayDeque<SessionKey> unsweptKeys = new ArrayDeque<>();
   private final Set<SessionKey> missingKeys =
       new TreeSet<>(Comparator.comparing(SessionKey::user).thenComparing(SessionKey::clientId));
@@ -91,7 +94,26 @@ public final class SessionPins implements SessionHistory {
 
   /** Returns the journal index that the floor must not pass yet, or the maximum. */
   public long getLimitIndex() {
-    return sessions.hasReadPositions() ? sweptIndex : Long.MAX_VALUE;
+    return hasReadPositions() ? sweptIndex : Long.MAX_VALUE;
+  }
+
+  /**
+   * Opens a reader for one of the {@link WaitingReaders}. {@code journalOpener} opens a plain
+   * subscription after a cursor.
+   */
+  public Subscription openWaitingReader(
+      Frontier cursor, List<String> filters, Function<Frontier, Subscription> journalOpener) {
+    SessionKey key = WaitingReaders.createKey(context.generateId());
+    DurableReader reader =
+        (DurableReader) pins.openReader(formatName(key), cursor, journalOpener, new ReaderAttachment() {});
+    waitingReaders.addReader(key, reader, filters);
+    // The floor may already pass all that the last sweep has examined.
+    updatePin(key);
+    return reader;
+  }
+
+  private boolean hasReadPositions() {
+    return sessions.hasReadPositions() || !waitingReaders.getKeys().isEmpty();
   }
 
   /** Must precede {@link DurablePins#tick}, so that no scan passes the record of a new filter. */
@@ -190,11 +212,13 @@ public final class SessionPins implements SessionHistory {
     List<DurableCopy> existing = pins.listSessionPins();
     existing.forEach(pin -> unsweptKeys.add(parseName(pin.name())));
     heapBytes = existing.stream().mapToLong(pin -> estimateHeapBytes(pin.filters())).sum();
-    if (sessions.hasReadPositions() && isTrimmingNear()) {
+    waitingReaders.removeStartedReaders();
+    if (hasReadPositions() && isTrimmingNear()) {
       sweepIndex = (sweepFloorIndex + journal.getDurableEnd() + 1) / 2;
       JournalPosition position = journal.readPosition(sweepIndex);
       sweepFrontier = (position != null ? position : journal.getDurableHead()).delivered();
       unsweptKeys.addAll(sessions.getKeys());
+      unsweptKeys.addAll(waitingReaders.getKeys());
     }
   }
 
@@ -204,7 +228,9 @@ public final class SessionPins implements SessionHistory {
     if (sessions.isEndingHere(key)) {
       return;
     }
-    ReadPosition position = sessions.findReadPosition(key);
+    boolean waiting = WaitingReaders.isPinName(name);
+    ReadPosition position =
+        waiting ? waitingReaders.findReadPosition(key) : sessions.findReadPosition(key);
     if (position != null && streams.implies(position.cursor(), sweepFrontier)) {
       position = null;
     }
@@ -221,6 +247,7 @@ public final class SessionPins implements SessionHistory {
       member.removedFiltersEnd = position.removed().end();
     }
     if (position != null
+        && !waiting
         && computeStatus(key, position.generation(), position.cursor()) != HistoryStatus.KEPT) {
       missingKeys.add(key);
     } else {

@@ -358,10 +358,17 @@ final class SpillScanner {
     private void spillStep(ScanStep step, List<ChunkIndex.Duplicate> duplicates) {
       SpillChunk last = builder.isEmpty() ? store.findExtensibleChunk(maxChunkBytes / 8) : null;
       List<String> filters = last == null ? List.of() : store.listFilters(last);
+      Map<String, Set<Frontier>> coveredEnds =
+          copies.findBatchesCoveredByWaiters(neededFilters, step::listBatchEnds);
       files.submitTask(
           () -> {
             boolean extended = last != null && builder.addChunk(last.file, filters);
-            step.copyMatches(trie, neededFilters, builder);
+            step.copyMatches(
+                trie,
+                (filter, end) ->
+                    neededFilters.contains(filter)
+                        && !coveredEnds.getOrDefault(filter, Set.of()).contains(end),
+                builder);
             builder.addDuplicates(duplicates);
             return extended;
           },

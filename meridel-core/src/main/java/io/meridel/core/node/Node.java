@@ -165,6 +165,12 @@ public interface Node {
             cursor -> openSubscription(new Subscription.Start.After(cursor), withViews));
   }
 
+  /**
+   * Opens a subscription without views. While it waits for its cursor, the server keeps its unread
+   * matches of {@code filters} beyond the history. The events may then omit other messages.
+   */
+  Subscription resumeSubscription(Subscription.Start.After start, List<String> filters);
+
   /** See {@link CursorLeases#renewLease}. */
   void renewCursorLease(String key, CursorLeases.Client client, Frontier cursor);
 

@@ -325,6 +325,16 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public Subscription resumeSubscription(Subscription.Start.After start, List<String> filters) {
+    return hasDelivered(start.cursor())
+        ? openSubscription(start, false)
+        : parts.retention.sessionPins.openWaitingReader(
+            start.cursor(),
+            filters,
+            cursor -> openSubscription(new Subscription.Start.After(cursor), false));
+  }
+
+  @Override
   public void renewCursorLease(String key, CursorLeases.Client client, Frontier cursor) {
     parts.subscriptions.getCursorLeases().renewLease(key, client, cursor);
   }

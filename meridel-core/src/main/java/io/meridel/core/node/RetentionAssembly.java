@@ -51,7 +51,7 @@ public final class RetentionAssembly {
   public final BaselineAdoption adoption;
   public final BaselineDownload download;
   private final NodeAssembly parts;
-  private final SessionPins sessionPins;
+  final SessionPins sessionPins;
   private long archivedAt;
 
   RetentionAssembly(NodeAssembly parts) {

@@ -25,6 +25,9 @@ final class Feed {
   /** Empty if the subscriber takes whole batches. */
   volatile List<SubjectFilter> filters;
 
+  /** Whether {@link #filters} never change. It is set before the feed is opened. */
+  boolean fixedFilters;
+
   /** Tells the feed's matcher that the filters have changed or the queue is closed. */
   volatile Runnable changeListener = () -> {};
 
@@ -46,9 +49,15 @@ final class Feed {
   }
 
   Subscription openSubscription(Node node, Subscription.Start start) {
-    if (durableName.isEmpty() || !(start instanceof Subscription.Start.After after)) {
+    if (!(start instanceof Subscription.Start.After after) || (durableName.isEmpty() && withViews)) {
       return node.openSubscription(start, withViews);
     }
-    return node.openPinnedSubscription(after, withViews, durableName);
+    return durableName.isEmpty()
+        ? node.resumeSubscription(
+            after,
+            filters.isEmpty() || !fixedFilters
+                ? List.of("#")
+                : filters.stream().map(SubjectFilter::toString).toList())
+        : node.openPinnedSubscription(after, withViews, durableName);
   }
 }

@@ -94,6 +94,11 @@ final class NativeSubscription implements Subscriber.Sink {
   }
 
   @Override
+  public boolean hasFixedFilters() {
+    return true;
+  }
+
+  @Override
   public long getSubscriberId() {
     return subscriberId;
   }

@@ -85,6 +85,11 @@ public final class Subscriber {
       return "";
     }
 
+    /** Returns whether it never calls {@link #setFilters}. */
+    default boolean hasFixedFilters() {
+      return false;
+    }
+
     /** Returns an id that the subscription has at every server, or {@link Ids#NONE}. */
     default long getSubscriberId() {
       return Ids.NONE;
@@ -289,6 +294,7 @@ public final class Subscriber {
             durableName,
             filters,
             withViews);
+    feed.fixedFilters = sink.hasFixedFilters();
     long subscriberId = sink.getSubscriberId();
     // The history floor may be just behind the start.
     services.hub.openFeed(

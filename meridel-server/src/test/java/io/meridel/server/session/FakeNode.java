@@ -163,7 +163,7 @@ public final class FakeNode {
                   case "openPublisher" ->
                       new FakePublisher(
                           (ProducerId) arguments[0], (Publisher.Listener) arguments[1]);
-                  case "openSubscription", "openPinnedSubscription" ->
+                  case "openSubscription", "openPinnedSubscription", "resumeSubscription" ->
                       new FakeSubscription((Subscription.Start) arguments[0]);
 
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;

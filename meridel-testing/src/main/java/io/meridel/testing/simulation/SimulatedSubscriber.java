@@ -198,7 +198,10 @@ public final class SimulatedSubscriber {
 
     void open() {
       if (!closed) {
-        subscription = process.getNode().openSubscription(start, withViews);
+        subscription =
+            start instanceof Subscription.Start.After after && !withViews
+                ? process.getNode().resumeSubscription(after, List.of("#"))
+                : process.getNode().openSubscription(start, withViews);
         attached = process.getNode().attachSubscriber(getId(), subscription.getCursor());
         process.addDeliveryHook(hook);
         pollEvents();

@@ -1,5 +1,7 @@
 package io.meridel.testing.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,14 +27,14 @@ class CursorAheadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "replay-2", message = "trimmed subscriptions")
   void subscriberGetsItsUnreadMessageAfterABacklogAboveTheBudget() {
     checkUnreadMessage(220);
   }
 
   /** Until the merge, nothing on the second side shows that the cursor covers the first copy. */
-  @Test
-  void subscriberDoesNotGetTheSecondCopyOfAMessageThatItsCursorCovers() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 220})
+  void subscriberDoesNotGetTheSecondCopyOfAMessageThatItsCursorCovers(int messagesPerSite) {
     scenario.runFor(2 * SECOND);
     SimulatedClient client = simulation.addClient(north);
     client.setAcknowledgementFilter(_ -> false);
@@ -41,22 +43,43 @@ class CursorAheadScenarioTest {
     client.setAcknowledgementFilter(_ -> true);
     client.moveTo(south);
     simulation.waitUntil("the resend is stored", 5 * SECOND, resent::isStored);
+    SentMessage unread = scenario.publishAndWait(simulation.addClient(south));
+    publishBacklog(messagesPerSite);
 
     moveSubscriberAndHeal();
 
     assertThat(subscriber.getDeliveries())
         .map(SimulatedSubscriber.Delivery::message)
-        .containsExactly(resent);
+        .containsOnlyOnce(resent, unread)
+        .hasSize(2 * messagesPerSite + 2);
   }
 
-  private void checkUnreadMessage(int messagesPerSite) {
+  @Test
+  void subscriberGetsTheLiveMessagesOfALongMergeAndThenKeepsNoSpillFiles() {
     scenario.runFor(2 * SECOND);
+    publishBacklog(220);
+    SimulatedClient client = scenario.startTraffic(south, 100, 1, 100);
+
+    moveSubscriberAndHeal();
+
+    scenario.finish();
+    assertThat(subscriber.getTrimCount()).isZero();
+    assertThat(subscriber.getDeliveries()).hasSize(2 * 220 + client.getMessages().size());
+    assertThat(south.getProcess().getLog().getSpillFiles().getTotalBytes()).isZero();
+  }
+
+  private void publishBacklog(int messagesPerSite) {
     for (SimulatedServer server : List.of(north, scenario.getServer("site3-1"))) {
       SimulatedClient client = simulation.addClient(server);
       for (int count = 0; count < messagesPerSite; count++) {
         waitForMessage(client.publish(1, PAYLOAD_BYTES).getFirst());
       }
     }
+  }
+
+  private void checkUnreadMessage(int messagesPerSite) {
+    scenario.runFor(2 * SECOND);
+    publishBacklog(messagesPerSite);
     SentMessage unread = scenario.publishAndWait(simulation.addClient(south));
 
     moveSubscriberAndHeal();
@@ -72,7 +95,7 @@ class CursorAheadScenarioTest {
     subscriber.moveTo(south);
     scenario.runFor(2 * SECOND);
     heal.run();
-    scenario.runFor(60 * SECOND);
+    scenario.runFor(20 * SECOND);
   }
 
   private void waitForMessage(SentMessage message) {
