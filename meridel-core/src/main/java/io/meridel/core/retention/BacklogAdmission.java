@@ -78,6 +78,6 @@ public final class BacklogAdmission {
   }
 
   public boolean isWaitingForSubscriber(StreamState stream) {
-    return leases.isPausingBacklog();
+    return leases.mustBacklogWait();
   }
 }

@@ -43,7 +43,23 @@ public final class HistoryLeases {
   /** The subscribers that a peer has listed in one epoch of its link. */
   private record PeerSubscribers(long epoch, RetentionFrame.SubscriberList list) {}
 
-  private record Lease(Sample start, long expiryMicros, Set<Long> detachedIds) {}
+  private static final class Lease {
+    final Peer peer;
+    final Sample start;
+
+    /** The journal's end at the failure. Once that is trimmed, nothing is left to protect. */
+    final long endIndex;
+
+    final Set<Long> detachedIds;
+    long expiryMicros;
+
+    Lease(Peer peer, Sample start, long endIndex, List<Long> ids) {
+      this.peer = peer;
+      this.start = start;
+      this.endIndex = endIndex;
+      this.detachedIds = new HashSet<>(ids);
+    }
+  }
 
   private final Context context;
   private final Journal journal;
@@ -61,6 +77,7 @@ public final class HistoryLeases {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
   private long queriedAtMicros;
+  private long pausedUntilMicros;
 
   /** The result of {@link #findProtectedIndex} in this tick, or -1. */
   private long protectedIndex = -1;
@@ -85,16 +102,24 @@ public final class HistoryLeases {
     return ownSubscribers;
   }
 
-  /** Returns whether backlog waits for the subscribers of a failed peer. */
+  /** Returns whether backlog, which the caller has, must wait for a lease. */
+  boolean mustBacklogWait() {
+    boolean waits =
+        !leases.isEmpty()
+            && ledger.getDeliveredBytes() - leases.getFirst().start.deliveredBytes()
+                > watermarks.getMinHistoryBytes();
+    pausedUntilMicros = waits ? context.getNow() + Timing.REFRESH_INTERVAL_MICROS / 2 : 0;
+    return waits;
+  }
+
+  /** Returns whether any backlog waits for the subscribers of a failed peer. */
   public boolean isPausingBacklog() {
-    return !leases.isEmpty()
-        && ledger.getDeliveredBytes() - leases.getFirst().start().deliveredBytes()
-            > watermarks.getMinHistoryBytes();
+    return !leases.isEmpty() && context.getNow() < pausedUntilMicros;
   }
 
   /** Returns the first record that only live traffic may trim, or the maximum. */
   long getLeasedIndex() {
-    return leases.isEmpty() ? Long.MAX_VALUE : leases.getFirst().start().index();
+    return leases.isEmpty() ? Long.MAX_VALUE : leases.getFirst().start.index();
   }
 
   /** Returns the first unread record that even live traffic must not trim, or the maximum. */
@@ -110,7 +135,13 @@ public final class HistoryLeases {
       case RetentionFrame.SubscriberQuery _ -> ownSubscribers.onQuery(sender);
       case RetentionFrame.SubscriberList list -> {
         startLeases();
-        leases.forEach(lease -> list.subscribers().forEach(lease.detachedIds()::remove));
+        for (Lease lease : leases) {
+          list.subscribers().forEach(lease.detachedIds::remove);
+          if (lease.peer.equals(sender)) {
+            // The subscribers can return to their server, which has their history.
+            lease.expiryMicros = Math.min(lease.expiryMicros, context.getNow() + LEASE_MICROS);
+          }
+        }
         subscribersByPeer.put(sender, new PeerSubscribers(sender.getEpoch(), list));
       }
     }
@@ -121,9 +152,9 @@ public final class HistoryLeases {
     ownSubscribers.tick();
     sampleDeliveries();
     startLeases();
-    leases.forEach(lease -> lease.detachedIds().removeIf(ownSubscribers::contains));
+    leases.forEach(lease -> lease.detachedIds.removeIf(ownSubscribers::contains));
     leases.removeIf(
-        lease -> lease.detachedIds().isEmpty() || context.getNow() >= lease.expiryMicros());
+        lease -> lease.detachedIds.isEmpty() || journal.getFirstIndex() > lease.endIndex || context.getNow() >= lease.expiryMicros);
     long intervalMicros =
         isPausingBacklog() ? Timing.RETRY_INTERVAL_MICROS : Timing.REFRESH_INTERVAL_MICROS;
     if (!leases.isEmpty() && context.getAge(queriedAtMicros) >= intervalMicros) {
@@ -148,12 +179,11 @@ public final class HistoryLeases {
       PeerSubscribers listed = Objects.requireNonNull(subscribersByPeer.get(peer));
       if (listed.epoch() != peer.getEpoch() && !samples.isEmpty()) {
         subscribersByPeer.remove(peer);
-        long durationMicros = listed.list().holder() ? HOLDER_LEASE_MICROS : LEASE_MICROS;
-        leases.add(
-            new Lease(
-                samples.element(),
-                context.getNow() + durationMicros,
-                new HashSet<>(listed.list().subscribers())));
+        Lease lease =
+            new Lease(peer, samples.element(), journal.getDurableEnd(), listed.list().subscribers());
+        lease.expiryMicros =
+            context.getNow() + (listed.list().holder() ? HOLDER_LEASE_MICROS : LEASE_MICROS);
+        leases.add(lease);
       }
     }
   }
