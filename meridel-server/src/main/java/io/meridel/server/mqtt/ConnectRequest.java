@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param expirySeconds the requested life of the session after the connection
  * @param from the start of the session's subscriptions, or null
  * @param propertiesEnabled whether the connection uses {@link MeridelProperties}
+ * @param movable whether the client wants to be disconnected when a site peer would serve it better
  * @param bridge whether the client is another broker, which must not get its own messages back
  */
 record ConnectRequest(
@@ -44,6 +45,7 @@ record ConnectRequest(
     Frontier after,
     Subscription.@Nullable Start from,
     boolean propertiesEnabled,
+    boolean movable,
     boolean bridge,
     @Nullable Will will) {
   private static final long MAX_EXPIRY_SECONDS = TimeUnit.DAYS.toSeconds(7);
@@ -78,6 +80,7 @@ record ConnectRequest(
         after,
         from,
         propertiesEnabled,
+        movable,
         bridge,
         null);
   }
@@ -159,6 +162,7 @@ record ConnectRequest(
         own.parseAfter(),
         own.parseFrom(),
         enabled,
+        own.parseFlag(MeridelProperties.MOVE),
         bridgeFlag || bridgeWill,
         header.isWillFlag() && !bridgeWill
             ? parseWill(packet, config, login.getPermissions(), enabled)

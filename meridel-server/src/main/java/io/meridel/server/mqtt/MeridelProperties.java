@@ -17,6 +17,7 @@ final class MeridelProperties {
   static final String ENABLE = "meridel-enable";
   static final String AFTER = "meridel-after";
   static final String FROM = "meridel-from";
+  static final String MOVE = "meridel-move";
   static final String PROGRESS = "meridel-progress";
   static final String PRODUCER = "meridel-producer";
   static final String SEQUENCE = "meridel-sequence";
@@ -39,7 +40,7 @@ final class MeridelProperties {
 
   /** Where a client can put properties, and the keys that are valid there. */
   enum Packet {
-    CONNECT(ENABLE, AFTER, FROM),
+    CONNECT(ENABLE, AFTER, FROM, MOVE),
     SUBSCRIBE(AFTER, FROM, PROGRESS),
     PUBLISH(AFTER, PRODUCER, SEQUENCE, FIRST_TOKEN, RESEND),
     WILL(AFTER);

@@ -189,6 +189,11 @@ final class MqttSession
   void runMaintenance(Map<Long, Frontier> cursorsByVersion, boolean memoryExhausted) {
     boolean stalled = !writer.pollProgress() && phase == Phase.CONNECTED;
     reader.checkHiddenProgress(stalled);
+    String moveReason = server.services.getMoveAdvisor().getReason();
+    // A client that does not keep up would only hold back the next server too.
+    if (moveReason != null && request.movable() && isConnected() && reader.isReady()) {
+      fail(new MqttException(Disconnect.USE_ANOTHER_SERVER, "unavailable: " + moveReason));
+    }
     if (stalled
         && (memoryExhausted || server.unsentMemory.quota.isHalfUsed())
         && !reader.releaseMemory()

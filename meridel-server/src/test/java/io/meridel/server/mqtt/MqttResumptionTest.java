@@ -174,6 +174,21 @@ class MqttResumptionTest {
     assertThat(new RawMqttClient(server).connect(connect).isSessionPresent()).isFalse();
   }
 
+  @Test
+  void onlyAClientThatAskedForItIsSentAwayAndItsSessionContinues() throws IOException {
+    RawMqttClient staying = connect(createEnabledConnect("a"));
+    RawMqttClient moving = connect(createEnabledConnect("b", MeridelProperties.MOVE, "true"));
+    staying.subscribe("#", 1);
+    moving.subscribe("#", 1);
+
+    server.changeNode(node -> node.moveReason = "the server lags");
+
+    moving.expectDisconnect(Disconnect.USE_ANOTHER_SERVER, "the server lags");
+    server.deliver("hold");
+    staying.receivePublish("hold");
+    connect(createEnabledConnect("b")).receivePublish("hold");
+  }
+
   private static long receiveCursor(RawMqttClient client, String topic) throws IOException {
     MqttProperties properties = client.receivePublish(topic).variableHeader().properties();
     return Token.parse(getUserProperties(properties).get("meridel-cursor"))

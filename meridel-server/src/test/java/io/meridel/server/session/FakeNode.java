@@ -56,6 +56,8 @@ public final class FakeNode {
 
   public int refusedCount;
 
+  public @Nullable String moveReason;
+
   /** Whether runs are acknowledged as held. */
   public boolean held;
 
@@ -167,7 +169,8 @@ public final class FakeNode {
                       new FakeSubscription((Subscription.Start) arguments[0]);
 
                   case "isStable" -> ((Frontier) arguments[0]).get(STREAM) <= stableSequence;
-                  case "renewCursorLease", "releaseCursorLease", "findMoveReason" -> null;
+                  case "renewCursorLease", "releaseCursorLease" -> null;
+                  case "findMoveReason" -> moveReason;
                   case "coversLostMessage", "attachSubscriber" -> false;
                   case "compareTokens" ->
                       arguments[0].equals(arguments[1]) ? CausalOrder.EQUAL : null;
