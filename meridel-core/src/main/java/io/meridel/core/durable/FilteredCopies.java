@@ -1,7 +1,5 @@
 package io.meridel.core.durable;
 
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.CursorLocator;
@@ -15,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.meridel.core.durable;
 
-import java.util.function.BiPredicate;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalPosition;
 import io.meridel.core.subscription.BatchSource;
@@ -19,7 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package io.meridel.core.durable;
 
-import java.util.function.Function;
 import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalPosition;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +105,8 @@ public final class SessionPins implements SessionHistory {
       Frontier cursor, List<String> filters, Function<Frontier, Subscription> journalOpener) {
     SessionKey key = WaitingReaders.createKey(context.generateId());
     DurableReader reader =
-        (DurableReader) pins.openReader(formatName(key), cursor, journalOpener, new ReaderAttachment() {});
+        (DurableReader)
+            pins.openReader(formatName(key), cursor, journalOpener, new ReaderAttachment() {});
     waitingReaders.addReader(key, reader, filters);
     // The floor may already pass all that the last sweep has examined.
     updatePin(key);

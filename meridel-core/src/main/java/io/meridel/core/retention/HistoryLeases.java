@@ -154,7 +154,10 @@ public final class HistoryLeases {
     startLeases();
     leases.forEach(lease -> lease.detachedIds.removeIf(ownSubscribers::contains));
     leases.removeIf(
-        lease -> lease.detachedIds.isEmpty() || journal.getFirstIndex() > lease.endIndex || context.getNow() >= lease.expiryMicros);
+        lease ->
+            lease.detachedIds.isEmpty()
+                || journal.getFirstIndex() > lease.endIndex
+                || context.getNow() >= lease.expiryMicros);
     long intervalMicros =
         isPausingBacklog() ? Timing.RETRY_INTERVAL_MICROS : Timing.REFRESH_INTERVAL_MICROS;
     if (!leases.isEmpty() && context.getAge(queriedAtMicros) >= intervalMicros) {
@@ -180,7 +183,8 @@ public final class HistoryLeases {
       if (listed.epoch() != peer.getEpoch() && !samples.isEmpty()) {
         subscribersByPeer.remove(peer);
         Lease lease =
-            new Lease(peer, samples.element(), journal.getDurableEnd(), listed.list().subscribers());
+            new Lease(
+                peer, samples.element(), journal.getDurableEnd(), listed.list().subscribers());
         lease.expiryMicros =
             context.getNow() + (listed.list().holder() ? HOLDER_LEASE_MICROS : LEASE_MICROS);
         leases.add(lease);

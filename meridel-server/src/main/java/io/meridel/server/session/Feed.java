@@ -49,7 +49,8 @@ final class Feed {
   }
 
   Subscription openSubscription(Node node, Subscription.Start start) {
-    if (!(start instanceof Subscription.Start.After after) || (durableName.isEmpty() && withViews)) {
+    if (!(start instanceof Subscription.Start.After after)
+        || (durableName.isEmpty() && withViews)) {
       return node.openSubscription(start, withViews);
     }
     return durableName.isEmpty()
