@@ -12,6 +12,9 @@ final class RoutePool {
   /** Smaller frames of one cycle share a connection, and so a system call. */
   private static final int SHARED_WRITE_BYTES = 32 << 10;
 
+  /** The most that the node's thread copies to one peer in a cycle, in about 0.1 ms. */
+  private static final int MAX_NODE_THREAD_BYTES = 128 << 10;
+
   private final Peer peer;
   private final Lane lane;
   private final int maxRouteCount;
@@ -34,10 +37,15 @@ final class RoutePool {
 
   /** Returns the first idle route, or else the least loaded. If all are busy, the pool doubles. */
   Route selectRoute(int attachmentBytes) {
-    boolean skipsFirst =
-        isForSmallFrames(lane, 0)
-            && routes.getFirst().getPendingBytes() + attachmentBytes > SHARED_WRITE_BYTES;
-    Route best = routes.getFirst();
+    Route first = routes.getFirst();
+    boolean skipsFirst = false;
+    if (isForSmallFrames(lane, 0)) {
+      skipsFirst = first.getPendingBytes() + attachmentBytes > MAX_NODE_THREAD_BYTES;
+      if (!skipsFirst && first.isEstablished() && first.getUnwrittenBytes() == 0) {
+        return first;
+      }
+    }
+    Route best = null;
     boolean growing = false;
     for (Route route : routes.subList(skipsFirst ? 1 : 0, routes.size())) {
       if (!route.isEstablished()) {
@@ -45,9 +53,7 @@ final class RoutePool {
         growing = true;
       } else if (route.getUnwrittenBytes() == 0 && route.getPendingBytes() < SHARED_WRITE_BYTES) {
         return route;
-      } else if (!best.isEstablished()
-          || (skipsFirst && best.equals(routes.getFirst()))
-          || route.getPendingBytes() < best.getPendingBytes()) {
+      } else if (best == null || route.getPendingBytes() < best.getPendingBytes()) {
         best = route;
       }
     }
@@ -55,7 +61,7 @@ final class RoutePool {
     while (routes.size() < routeCount) {
       addRoute().open();
     }
-    return best;
+    return best == null ? first : best;
   }
 
   private Route addRoute() {
