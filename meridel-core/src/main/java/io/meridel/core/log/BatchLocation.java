@@ -21,6 +21,10 @@ public record BatchLocation(
     return RecordHeader.computeRecordBytes(length);
   }
 
+  public boolean isInBulkSegment() {
+    return FileNames.isBulk(segment);
+  }
+
   public StreamRange getRange() {
     return new StreamRange(stream, firstSequence, lastSequence);
   }

@@ -299,6 +299,8 @@ final class BulkWriter {
       Disk.Output output = null;
       try {
         if (freeFile != null) {
+          // The file of a freed segment may have been missing.
+          disk.open(freeFile).close();
           disk.rename(freeFile, file.name());
         }
         output = disk.openBulk(file.name());

@@ -110,7 +110,7 @@ final class RecentBatches {
   }
 
   private void addWeight(Entry entry, long sign) {
-    int divisor = FileNames.isBulk(entry.location().segment()) ? BULK_DISCOUNT_FACTOR : 1;
+    int divisor = entry.location().isInBulkSegment() ? BULK_DISCOUNT_FACTOR : 1;
     byteCount += sign * ((entry.location().length() + entry.heapBytes()) / divisor);
     heapBytes += sign * (entry.heapBytes() / divisor);
   }

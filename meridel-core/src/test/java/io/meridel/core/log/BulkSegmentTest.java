@@ -126,11 +126,25 @@ final class BulkSegmentTest {
       }
       fixture.disk.setCapacity(fixture.config.budgetBytes() + 3 * LogFixture.SEGMENT_BYTES);
       appendBacklog(45);
-      assertThat(fixture.log.findBatch(STREAM, nextSequence - 1)).matches(this::isInBulkSegment);
+      assertThat(fixture.log.findBatch(STREAM, nextSequence - 1))
+          .matches(BatchLocation::isInBulkSegment);
       assertThat(fixture.log.getUsedBytes()).isLessThanOrEqualTo(fixture.config.budgetBytes());
     }
     fixture.restart();
     assertThat(fixture.inspectDamage()).isEmpty();
+  }
+
+  @Test
+  void reusesAFreedSegmentWhoseFileWasMissing() {
+    appendBacklog(100);
+    fixture.writeCheckpoint(new byte[1]);
+    BatchLocation first = fixture.log.findBatch(STREAM, 1);
+    fixture.disk.deleteFile(getFileName(first));
+    fixture.log.compactSegment(first.segment(), _ -> false, _ -> {});
+    fixture.drainEvents();
+    appendBacklog(100);
+    fixture.restart();
+    assertThat(readRange(101, 200, Integer.MAX_VALUE)).hasSize(100);
   }
 
   @Test
@@ -139,7 +153,7 @@ final class BulkSegmentTest {
     fixture.log.setBudgetBytes(
         fixture.config.budgetBytes() - fixture.log.getAppendableBytes() + LogFixture.SEGMENT_BYTES);
     appendBacklog(1);
-    assertThat(isInBulkSegment(fixture.log.findBatch(STREAM, 6))).isFalse();
+    assertThat(fixture.log.findBatch(STREAM, 6).isInBulkSegment()).isFalse();
     assertThat(fixture.log.isCheckpointDue()).isTrue();
     fixture.writeCheckpoint(new byte[1]);
     assertThat(fixture.log.listSegments().getFirst().checkpointed()).isTrue();
@@ -208,10 +222,6 @@ final class BulkSegmentTest {
                 batches.stream().map(Batch::header).map(BatchHeader::firstSequence).toList()));
     fixture.runUntil(() -> !results.isEmpty());
     return results.getFirst();
-  }
-
-  private boolean isInBulkSegment(BatchLocation location) {
-    return FileNames.isBulk(location.segment());
   }
 
   private List<String> listBulkFiles() {

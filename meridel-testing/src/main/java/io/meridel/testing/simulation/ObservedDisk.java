@@ -62,6 +62,10 @@ final class ObservedDisk implements Disk {
     event.run();
   }
 
+  boolean hasTask(Queue queue) {
+    return taskCounts.getOrDefault(queue, 0) > 0;
+  }
+
   long measureCommitMicros() {
     return commitTimer.measureMicros(events.getNowMicros());
   }
