@@ -19,7 +19,14 @@ import java.util.Set;
  * proportional to the names that changed, and bounded in each tick.
  */
 public final class CopyReplicator {
+  /** Every server delivers every record, so all servers share this rate by their copies. */
   private static final int MAX_CURSORS_PER_SECOND = 100;
+
+  /**
+   * Published cursors are at most this part of the budget old, so any server's history has them.
+   */
+  private static final int BUDGET_DIVISOR = 32;
+
   private static final int MAX_NAMES_PER_TICK = 256;
   private static final int MAX_IDS_PER_RECORD = 4096;
 
@@ -39,7 +46,14 @@ public final class CopyReplicator {
 
   private final ArrayDeque<ControlRecord> dueCommands = new ArrayDeque<>();
   private final Set<Long> publishingIds = new HashSet<>();
-  private long nextCursorsAtMicros;
+
+  /** The names whose change waits until the previous record of a copy is stored. */
+  private final Set<String> deferredNames = new LinkedHashSet<>();
+
+  private long deferredAtMicros;
+  private long cursorsPublishedAtMicros;
+  private long cursorsLogPosition;
+  private long publishedCursorCount;
   private long progressLogPosition;
 
   /**
@@ -92,33 +106,51 @@ public final class CopyReplicator {
     if (!dueCommands.isEmpty()) {
       return;
     }
-    if (!advancedNames.isEmpty() && context.getNow() >= nextCursorsAtMicros) {
-      nextCursorsAtMicros =
-          context.getNow()
-              + Math.max(
-                  Timing.REFRESH_INTERVAL_MICROS,
-                  advancedNames.size() * SECOND / MAX_CURSORS_PER_SECOND);
+    if (!advancedNames.isEmpty() && areCursorsDue()) {
+      cursorsPublishedAtMicros = context.getNow();
+      cursorsLogPosition = context.getLog().getAppendedPosition();
+      publishedCursorCount = advancedNames.size();
       dueNames.addAll(advancedNames);
       advancedNames.clear();
+    }
+    if (context.getAge(deferredAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
+      deferredAtMicros = context.getNow();
+      dueNames.addAll(deferredNames);
+      deferredNames.clear();
     }
     for (int count = Math.min(dueNames.size(), MAX_NAMES_PER_TICK); count > 0; count--) {
       String name = dueNames.removeFirst();
       if (!publishName(name)) {
-        markAdvanced(name);
+        deferredNames.add(name);
       }
     }
     publishProgress();
   }
 
+  /** A server takes the whole rate for itself only if its cursors would otherwise be too old. */
+  private boolean areCursorsDue() {
+    long intervalMicros = publishedCursorCount * SECOND / MAX_CURSORS_PER_SECOND;
+    if (!hasLogGrownSince(cursorsLogPosition)) {
+      int localCount = Math.max(1, pins.getCopyCount());
+      intervalMicros = intervalMicros * Math.max(localCount, shared.getCopyCount()) / localCount;
+    }
+    return publishedCursorCount == 0
+        || context.getAge(cursorsPublishedAtMicros)
+            >= Math.max(Timing.REFRESH_INTERVAL_MICROS, intervalMicros);
+  }
+
+  private boolean hasLogGrownSince(long logPosition) {
+    return context.getLog().getAppendedPosition() - logPosition
+        >= context.getLog().getBudgetBytes() / BUDGET_DIVISOR;
+  }
+
   /** Keeps the cursors of idle filtered copies above the other servers' history floors. */
   private void publishProgress() {
-    long position = context.getLog().getAppendedPosition();
-    if (position - progressLogPosition < context.getLog().getBudgetBytes() / 32
-        && (!progressProvisional || pins.isScanning())) {
+    if (!hasLogGrownSince(progressLogPosition) && (!progressProvisional || pins.isScanning())) {
       return;
     }
     progressProvisional = pins.isScanning();
-    progressLogPosition = position;
+    progressLogPosition = context.getLog().getAppendedPosition();
     ControlRecord.DurableProgress progress = pins.describeProgress(this::isCursorPublished);
     for (int start = 0;
         progress != null && start < progress.ids().size();

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -192,6 +193,10 @@ public final class DurablePins implements HistoryPins {
     return sessionPinNames.stream()
         .map(name -> Objects.requireNonNull(findCopyOrPin(name)))
         .toList();
+  }
+
+  long getCompletenessVersion() {
+    return store.getCompletenessVersion();
   }
 
   long countSessionBytes() {
@@ -485,14 +490,7 @@ public final class DurablePins implements HistoryPins {
   }
 
   private void checkLimits(Consumer<DurableCopy> limitListener) {
-    // For each journal index, the closed segments after the one that contains it.
-    TreeMap<Long, Long> laterBytesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
-    List<SegmentInfo> segments = context.getLog().listSegments();
-    long laterBytes = 0;
-    for (SegmentInfo segment : segments.subList(0, segments.size() - 1).reversed()) {
-      laterBytesByEnd.put(segment.journalEnd() - 1, laterBytes);
-      laterBytes += segment.sizeBytes();
-    }
+    NavigableMap<Long, Long> laterBytesByEnd = sumLaterSegments(unfilteredCursors.getLowestIndex());
     for (String name : List.copyOf(limitedNames)) {
       DurableCopy copy = Objects.requireNonNull(findCopy(name));
       Member member = filteredCopies.findMember(name);
@@ -507,6 +505,27 @@ public final class DurablePins implements HistoryPins {
         limitListener.accept(copy);
       }
     }
+  }
+
+  /**
+   * Maps each journal index from {@code minIndex} on, by its ceiling entry, to the bytes of the
+   * closed segments after the one that contains it.
+   */
+  private NavigableMap<Long, Long> sumLaterSegments(long minIndex) {
+    TreeMap<Long, Long> laterBytesByEnd = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
+    if (minIndex == Long.MAX_VALUE) {
+      return laterBytesByEnd;
+    }
+    List<SegmentInfo> segments = context.getLog().listSegments();
+    long laterBytes = 0;
+    for (SegmentInfo segment : segments.subList(0, segments.size() - 1).reversed()) {
+      if (segment.journalEnd() <= minIndex) {
+        break;
+      }
+      laterBytesByEnd.put(segment.journalEnd() - 1, laterBytes);
+      laterBytes += segment.sizeBytes();
+    }
+    return laterBytesByEnd;
   }
 
   /** Only a lower bound of a filtered copy's bytes may end it. One copy is counted at a time. */

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  * derives these <em>pins</em> from the session table, as filtered copies that it does not publish.
  *
  * <p>A <em>sweep</em> pins each session whose cursor is in the older half of the history, so one
- * that keeps up costs nothing. The floor passes only what a sweep has examined.
+ * that keeps up costs nothing. The floor passes only what a sweep has examined. Between sweeps,
+ * only the sessions that can have changed are examined.
  */
 public final class SessionPins implements SessionHistory {
   /** No durable name contains it. */
   private static final String SEPARATOR = "\0";
 
+  private static final int SWEEPS_PER_HISTORY = 16;
   private static final int MAX_SESSIONS_PER_TICK = 256;
   private static final long MAX_HEAP_BYTES = 64 << 20;
   private static final int PIN_OVERHEAD_BYTES = 1024;
@@ -53,12 +56,17 @@ public final class SessionPins implements SessionHistory {
   private final ClientSessions sessions;
   private final WaitingReaders waitingReaders = new WaitingReaders();
   private final ArrayDeque<SessionKey> unsweptKeys = new ArrayDeque<>();
+
+  /** The sessions to examine in the next second: changed ones, and those that change unnoticed. */
+  private final Set<SessionKey> dirtyKeys = new LinkedHashSet<>();
+
   private final Set<SessionKey> missingKeys =
       new TreeSet<>(Comparator.comparing(SessionKey::user).thenComparing(SessionKey::clientId));
   private Frontier sweepFrontier = Frontier.EMPTY;
   private long sweepIndex;
   private long sweepFloorIndex = -1;
-  private long sweepStartedAtMicros;
+  private long sweepCompletenessVersion;
+  private long examinedAtMicros;
   private long sweptIndex;
   private long heapBytes;
   private long quotaCheckedAtMicros;
@@ -119,11 +127,8 @@ public final class SessionPins implements SessionHistory {
 
   /** Must precede {@link DurablePins#tick}, so that no scan passes the record of a new filter. */
   public void tick(CursorLeases leases) {
-    if (unsweptKeys.isEmpty()
-        && (journal.getFirstIndex() != sweepFloorIndex
-            || context.getAge(sweepStartedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS
-            || (sweepIndex <= journal.getFirstIndex() && isTrimmingNear()))) {
-      startSweep();
+    if (unsweptKeys.isEmpty()) {
+      selectKeys();
     }
     applyFilterChanges();
     for (int count = Math.min(unsweptKeys.size(), MAX_SESSIONS_PER_TICK); count > 0; count--) {
@@ -176,6 +181,7 @@ public final class SessionPins implements SessionHistory {
     if (member == null) {
       return Frontier.EMPTY;
     }
+    dirtyKeys.add(key);
     Frontier cursor = member.getCopy().cursor();
     Set<String> union = new TreeSet<>(member.getCopy().filters());
     for (String filter : filters) {
@@ -197,6 +203,8 @@ public final class SessionPins implements SessionHistory {
     for (SessionKey key : sessions.pollChangedKeys()) {
       if (pins.findCopyOrPin(formatName(key)) != null) {
         updatePin(key);
+      } else {
+        dirtyKeys.add(key);
       }
     }
   }
@@ -206,8 +214,35 @@ public final class SessionPins implements SessionHistory {
         || context.getLog().getUsedBytes() > context.getLog().getBudgetBytes() / 3;
   }
 
+  private void selectKeys() {
+    long floorIndex = journal.getFirstIndex();
+    boolean intervalPassed = context.getAge(examinedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS;
+    boolean sweepsSessions = hasReadPositions() && isTrimmingNear();
+    boolean outdated =
+        (computeSweepIndex() - sweepIndex) * SWEEPS_PER_HISTORY
+            > journal.getDurableEnd() - floorIndex;
+    if (sweepFloorIndex < 0
+        || sweepCompletenessVersion != pins.getCompletenessVersion()
+        || (sweepsSessions && sweepIndex <= floorIndex)
+        || (sweepsSessions && outdated && (intervalPassed || floorIndex != sweepFloorIndex))) {
+      startSweep();
+    } else if (intervalPassed) {
+      examinedAtMicros = context.getNow();
+      waitingReaders.removeStartedReaders();
+      unsweptKeys.addAll(dirtyKeys);
+      dirtyKeys.clear();
+    }
+  }
+
+  /** Returns the middle of the history. */
+  private long computeSweepIndex() {
+    return (journal.getFirstIndex() + journal.getDurableEnd() + 1) / 2;
+  }
+
   private void startSweep() {
-    sweepStartedAtMicros = context.getNow();
+    examinedAtMicros = context.getNow();
+    sweepCompletenessVersion = pins.getCompletenessVersion();
+    dirtyKeys.clear();
     sweepFloorIndex = journal.getFirstIndex();
     missingKeys.retainAll(sessions.getKeys());
     List<DurableCopy> existing = pins.listSessionPins();
@@ -215,7 +250,7 @@ public final class SessionPins implements SessionHistory {
     heapBytes = existing.stream().mapToLong(pin -> estimateHeapBytes(pin.filters())).sum();
     waitingReaders.removeStartedReaders();
     if (hasReadPositions() && isTrimmingNear()) {
-      sweepIndex = (sweepFloorIndex + journal.getDurableEnd() + 1) / 2;
+      sweepIndex = computeSweepIndex();
       JournalPosition position = journal.readPosition(sweepIndex);
       sweepFrontier = (position != null ? position : journal.getDurableHead()).delivered();
       unsweptKeys.addAll(sessions.getKeys());
@@ -227,6 +262,7 @@ public final class SessionPins implements SessionHistory {
     String name = formatName(key);
     DurableCopy pin = pins.findCopyOrPin(name);
     if (sessions.isEndingHere(key)) {
+      dirtyKeys.add(key);
       return;
     }
     boolean waiting = WaitingReaders.isPinName(name);
@@ -253,6 +289,15 @@ public final class SessionPins implements SessionHistory {
       missingKeys.add(key);
     } else {
       missingKeys.remove(key);
+    }
+    // The floor can pass a session that is behind and has no active pin.
+    if (position != null
+        && (waiting
+            || sessions.isAttached(key)
+            || (member == null
+                ? !missingKeys.contains(key)
+                : !member.pendingMicrosByFilter.isEmpty()))) {
+      dirtyKeys.add(key);
     }
   }
 
@@ -318,6 +363,8 @@ public final class SessionPins implements SessionHistory {
   }
 
   private void removePin(String name) {
+    heapBytes -= estimateHeapBytes(Objects.requireNonNull(pins.findCopyOrPin(name)).filters());
+    dirtyKeys.add(parseName(name));
     pins.removeCopy(name);
     journal.append(new JournalRecord.DurableDeleted(name, List.of()));
   }
@@ -376,6 +423,7 @@ public final class SessionPins implements SessionHistory {
         continue;
       }
       journal.append(pins.putCopy(pin.withLimit(0, true)));
+      dirtyKeys.add(parseName(pin.name()));
       context.logWarning(
           "the unacknowledged messages of persistent sessions exceed "
               + quotaBytes

@@ -89,6 +89,11 @@ public final class SharedCopies {
     return listUndeleted(copy.name()).stream().filter(copy::isSameGeneration).toList();
   }
 
+  /** Returns the number of copies at all servers. */
+  int getCopyCount() {
+    return progressById.size();
+  }
+
   public Set<String> getNames() {
     return copiesByName.keySet();
   }

@@ -52,6 +52,7 @@ final class SpillStore {
   private long scanIndex;
   private long indexesReadAtMicros;
   private long nextChunkId;
+  private long gapCount;
 
   /** No copy ignores the chunks from this id on, so the last of them may be extended. */
   private long firstSharedChunkId;
@@ -79,6 +80,11 @@ final class SpillStore {
 
   long getScanIndex() {
     return scanIndex;
+  }
+
+  /** Returns a number that changes when copies get a gap, or an unread file is read or released. */
+  long getCompletenessVersion() {
+    return gapCount - unreadBoundsByFileId.size();
   }
 
   long getNextChunkId() {
@@ -326,6 +332,7 @@ final class SpillStore {
   void replayChange(JournalRecord.SpillChanged change) {
     scanIndex = change.scanIndex();
     if (!change.gap().isEmpty()) {
+      gapCount++;
       gapListener.accept(change.gap());
     }
     change.removedFileIds().forEach(unreadBoundsByFileId::remove);

@@ -146,7 +146,7 @@ public final class ClientSessions implements SessionStore {
     return table.getKeys();
   }
 
-  /** Returns the keys whose filters may have changed since the previous call. */
+  /** Returns the keys whose states have changed since the previous call. */
   public List<SessionKey> pollChangedKeys() {
     List<SessionKey> keys = List.copyOf(changedKeys);
     changedKeys.clear();
@@ -177,6 +177,12 @@ public final class ClientSessions implements SessionStore {
   public boolean isEndingHere(SessionKey key) {
     State state = table.find(key);
     return state != null && state.status() == SessionStatus.ENDED && leases.isWriting(key);
+  }
+
+  /** Returns whether cursor reports can advance the session, which are not a change of its key. */
+  public boolean isAttached(SessionKey key) {
+    State state = table.find(key);
+    return state != null && state.status() == SessionStatus.ATTACHED;
   }
 
   /** Returns where the session would resume if its owner failed now. */

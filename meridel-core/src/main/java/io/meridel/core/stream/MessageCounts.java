@@ -10,6 +10,12 @@ import java.util.TreeMap;
 
 /** Counts delivered and stable application messages, without duplicates and control records. */
 public final class MessageCounts {
+  /**
+   * Further uncounted messages extend the last range, as if they had come earlier. The stable count
+   * is then too low until the stable prefix has passed them.
+   */
+  private static final int MAX_RANGES_PER_STREAM = 16;
+
   private final Map<Long, ArrayDeque<StreamRange>> uncountedByStream = new TreeMap<>();
 
   /** The numbers below each producer's mark that were lost, and so never delivered. */
@@ -114,10 +120,17 @@ public final class MessageCounts {
   private void addUncounted(StreamRange range) {
     ArrayDeque<StreamRange> ranges =
         uncountedByStream.computeIfAbsent(range.stream(), stream -> new ArrayDeque<>());
-    boolean adjacent =
-        !ranges.isEmpty() && ranges.getLast().lastSequence() + 1 == range.firstSequence();
-    long firstSequence = adjacent ? ranges.removeLast().firstSequence() : range.firstSequence();
-    ranges.add(new StreamRange(range.stream(), firstSequence, range.lastSequence()));
+    StreamRange last = ranges.peekLast();
+    if (last == null
+        || (last.lastSequence() + 1 < range.firstSequence()
+            && ranges.size() < MAX_RANGES_PER_STREAM)) {
+      ranges.add(range);
+      return;
+    }
+    long addedCount = range.lastSequence() - range.firstSequence() + 1;
+    ranges.removeLast();
+    ranges.add(
+        new StreamRange(range.stream(), last.firstSequence(), last.lastSequence() + addedCount));
   }
 
   /**

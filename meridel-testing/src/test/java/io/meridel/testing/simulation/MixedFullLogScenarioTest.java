@@ -55,7 +55,8 @@ class MixedFullLogScenarioTest {
 
     assertThat(senders.getFirst().getStatus().heldCount()).isEqualTo(20);
     for (SimulatedServer sender : senders) {
-      // A restart ends a refusal whose pinned bytes had fallen just below the limit.
+      // Sends resume 4 segments below the limit, and a restart can leave the log anywhere between.
+      assertThat(sender.getStatus().log().pinnedBytes()).isGreaterThan(46L * (2 << 20) / 64);
       RetentionScenarioTest.publishUntilFull(scenario, sender);
       assertThat(sender.getStatus().refusalReason()).as(sender.getName()).isEqualTo("budget_full");
       assertThat(sender.getStatus().log().pinnedBy()).anyMatch(name -> name.startsWith("server "));
