@@ -86,7 +86,7 @@ public final class GrantPolicy {
     updatedAt = context.getNow();
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
-    long lag = subscriptions.measureLiveLag(mergeStartedAt);
+    long lag = subscriptions.measureLiveLag(mergeStartedAt, window.getTargetLagMicros());
     if (!merging) {
       window.recordBaseline(lag, liveWorkPerSecond * feedbackDelay / SECOND, seconds);
     }

@@ -36,6 +36,9 @@ final class GrantWindow {
   /** Subscribers that show no lag at all are mostly idle, so the window quadruples. */
   private static final double IDLE_GAIN = 3;
 
+  /** Soon after a lag above the target, the window is near the subscribers' limit. */
+  private static final double IDLE_GAIN_AFTER_LAG = 0.5;
+
   /** Backlog yields at this part of the delay at which admission throttles live traffic. */
   private static final double TARGET_CONGESTION_RATIO = 0.5;
 
@@ -95,8 +98,10 @@ final class GrantWindow {
       delayMicros = Math.max(delayMicros, targetMicros * congestionRatio / TARGET_CONGESTION_RATIO);
     }
     double gain = controller.computeGain(now, delayMicros, targetMicros, (double) feedbackMicros);
-    laggedAt = gain < 1 ? now : laggedAt;
-    gain = now - laggedAt > feedbackMicros ? IDLE_GAIN : gain;
+    laggedAt = delayMicros > 0 ? now : laggedAt;
+    if (now - laggedAt > feedbackMicros) {
+      gain = gain < 1 ? Math.max(gain, IDLE_GAIN_AFTER_LAG) : IDLE_GAIN;
+    }
     // An unused window is unproven, and would cause a burst when another limit is lifted.
     double provenWork =
         Math.max(initialWork, 2 * Math.max(1, gain) * workPerSecond * feedbackMicros / SECOND);
@@ -124,6 +129,11 @@ final class GrantWindow {
     double doublingCount = Math.log((double) memberCount / SMALL_VIEW_SIZE) / Math.log(2);
     targetMicros =
         MIN_TARGET_LAG_MICROS + TARGET_LAG_PER_DOUBLING_MICROS * Math.max(0, doublingCount);
+  }
+
+  /** Returns the subscribers' lag above which the window shrinks. */
+  long getTargetLagMicros() {
+    return (long) (baselineLagMicros + targetMicros);
   }
 
   /** Returns how far the grant may run ahead of delivery. */

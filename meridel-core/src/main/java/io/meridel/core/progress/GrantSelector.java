@@ -50,6 +50,13 @@ final class GrantSelector {
       return Frontier.MAX_SEQUENCE;
     }
     candidates.sort(Comparator.comparingLong(Candidate::granted));
+    return candidates.stream()
+        .filter(candidate -> candidate.basis() == GrantBasis.RECOVERING)
+        .mapToLong(Candidate::granted)
+        .reduce(selectQuantile(skippedCount), Math::min);
+  }
+
+  private long selectQuantile(int skippedCount) {
     Candidate lowest = candidates.getFirst();
     if (skippedCount == 0
         && lowest.basis() == GrantBasis.ONE_SUBSCRIBER

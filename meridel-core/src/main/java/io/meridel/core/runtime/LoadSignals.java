@@ -24,7 +24,7 @@ public final class LoadSignals {
   private long propagationDelayMicros;
   private long subscriberLagMicros;
   private long pacingLagMicros;
-  private int subscriberCount;
+  private GrantBasis subscriberBasis = GrantBasis.NO_SUBSCRIBER;
   private boolean blockedBySubscriber;
   private double congestionRatio;
   private int ownProducerRate;
@@ -166,10 +166,13 @@ public final class LoadSignals {
     return pacingLagMicros;
   }
 
-  /** Takes the number of live subscribers, the lag that paces, and the lag of the slowest. */
-  public void setSubscribers(int count, long quantileLagMicros, long maxLagMicros) {
+  /**
+   * Takes what the live subscribers mean for the grant, the lag that paces, and the lag of the
+   * slowest.
+   */
+  public void setSubscribers(GrantBasis basis, long quantileLagMicros, long maxLagMicros) {
     pacingLagMicros = quantileLagMicros;
-    subscriberCount = count;
+    subscriberBasis = basis;
     subscriberLagMicros = maxLagMicros;
   }
 
@@ -179,9 +182,7 @@ public final class LoadSignals {
   }
 
   public GrantBasis getGrantBasis() {
-    return blockedBySubscriber
-        ? GrantBasis.BLOCKED
-        : GrantBasis.fromSubscriberCount(subscriberCount);
+    return blockedBySubscriber ? GrantBasis.BLOCKED : subscriberBasis;
   }
 
   /** Returns the delay of live traffic divided by the one above which admission throttles it. */

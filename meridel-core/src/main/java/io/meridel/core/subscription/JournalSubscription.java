@@ -60,6 +60,7 @@ final class JournalSubscription implements Subscription {
   private final Consumer<JournalSubscription> usageListener;
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private final ReplayPacer replayPacer = new ReplayPacer();
+  private final LagEpisode lagEpisode = new LagEpisode();
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final Frontier startCursor;
   private final CursorLocator locator;
@@ -190,6 +191,10 @@ final class JournalSubscription implements Subscription {
   /** Returns the time since the subscription last waited for the end of a flush round. */
   long getReadableMicros() {
     return awaitingRound ? 0 : context.getAge(roundEndedAtMicros);
+  }
+
+  LagEpisode getLagEpisode() {
+    return lagEpisode;
   }
 
   ReplayPacer getReplayPacer() {

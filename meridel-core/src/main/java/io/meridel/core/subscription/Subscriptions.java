@@ -12,6 +12,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
+import io.meridel.wire.peer.GrantBasis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,12 +98,14 @@ public final class Subscriptions implements HistoryReaders {
    * mergeStartedAt} and still read, or {@link #NO_LIVE_SUBSCRIPTION}. One that falls behind during
    * a merge keeps counting, since it could never catch up with a merge at full speed. No slower
    * merge would remove the lag of a start at an old cursor or of a wait for a flush round, so those
-   * do not count.
+   * do not count. The result includes each {@link LagEpisode} above {@code targetLag} that the
+   * merge waits for.
    */
-  public long measureLiveLag(long mergeStartedAt) {
+  public long measureLiveLag(long mergeStartedAt, long targetLag) {
     recordJournalEnd();
     LagQuantile lags = new LagQuantile();
     lags.addSubscribers(0, open.getDormantCountsByIndex().getOrDefault(journal.getDurableEnd(), 0));
+    long recoveringLag = NO_LIVE_SUBSCRIPTION;
     List<JournalSubscription> unused = new ArrayList<>();
     for (Map.Entry<JournalSubscription, Long> entry : open.getActive().entrySet()) {
       JournalSubscription subscription = entry.getKey();
@@ -117,7 +120,11 @@ public final class Subscriptions implements HistoryReaders {
           && lag < MAX_MEASURED_LAG
           && context.getAge(Math.max(liveAt, subscription.getProgressAt())) < MAX_ACTIVE_LAG) {
         long roundWaitLag = Math.max(0, readLag - subscription.getReadableMicros());
-        lags.addSubscribers(lag - roundWaitLag, subscription.getSubscriberCount());
+        long pacingLag = lag - roundWaitLag;
+        lags.addSubscribers(pacingLag, subscription.getSubscriberCount());
+        if (subscription.getLagEpisode().update(pacingLag - targetLag, context.getNow())) {
+          recoveringLag = Math.max(recoveringLag, pacingLag);
+        }
       }
       if (context.getAge(subscription.getProgressAt()) >= MAX_ACTIVE_LAG
           && (subscription.isAtHead()
@@ -129,8 +136,12 @@ public final class Subscriptions implements HistoryReaders {
     unused.forEach(open::makeDormant);
     measuredAt = context.getNow();
     long quantileLag = lags.findQuantile();
-    context.getLoad().setSubscribers(lags.getSubscriberCount(), quantileLag, lags.findMaximum());
-    return quantileLag;
+    GrantBasis basis =
+        recoveringLag == NO_LIVE_SUBSCRIPTION
+            ? GrantBasis.fromSubscriberCount(lags.getSubscriberCount())
+            : GrantBasis.RECOVERING;
+    context.getLoad().setSubscribers(basis, quantileLag, lags.findMaximum());
+    return Math.max(quantileLag, recoveringLag);
   }
 
   /**

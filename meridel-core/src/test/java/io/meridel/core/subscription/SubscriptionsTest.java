@@ -106,7 +106,7 @@ final class SubscriptionsTest {
 
     readCallbacks.getFirst().accept(successful ? LogFixture.createBatch(1, 1, 1, 0) : null);
 
-    assertThat(subscriptions.measureLiveLag(0) != Subscriptions.NO_LIVE_SUBSCRIPTION)
+    assertThat(subscriptions.measureLiveLag(0, SECOND) != Subscriptions.NO_LIVE_SUBSCRIPTION)
         .isEqualTo(successful);
   }
 
@@ -217,6 +217,6 @@ final class SubscriptionsTest {
   private long measureLagAfter(long micros) {
     nowMicros += micros;
     parts.context.setTime(nowMicros, 0);
-    return subscriptions.measureLiveLag(parts.context.getNow());
+    return subscriptions.measureLiveLag(parts.context.getNow(), SECOND);
   }
 }

@@ -71,6 +71,10 @@ public final class SimulatedCpu {
     cycleWorkNanos += model.taskNanos();
   }
 
+  void chargeWork(long nanos) {
+    cycleWorkNanos += nanos;
+  }
+
   void chargeFrame(int byteCount) {
     cycleWorkNanos += model.frameNanos() + model.kibibyteNanos() * byteCount / 1024;
   }

@@ -30,9 +30,14 @@ final class LoadedMerge {
   private static final int MESSAGES_PER_SECOND = 560;
   private static final int PAYLOAD_BYTES = 600;
 
-  /** A message stands for 270 real ones, so its bytes cost that much more. */
+  /**
+   * A message stands for 270 real ones. Most of their cost is charged at its delivery, since a
+   * range of backlog would otherwise block the protocol thread for as long as 270 of them.
+   */
+  private static final long DELIVERY_NANOS = 300_000;
+
   private static final CpuModel CPU_MODEL =
-      new CpuModel(110_000, 8_000, 10_000, 250_000, 5, 75_000, 2000);
+      new CpuModel(110_000, 8_000, 10_000, 25_000, 5, 75_000, 2000);
 
   private static final long POLL_INTERVAL_MICROS = 250 * MILLISECOND;
 
@@ -82,6 +87,7 @@ final class LoadedMerge {
     }
 
     private void recordDelivery(SimulatedSubscriber.Delivery delivery) {
+      server.getCpu().chargeWork(DELIVERY_NANOS);
       SentMessage message = delivery.message();
       if (message.sendMicros >= healMicros
           && message.sendMicros < mergeEndMicros

@@ -46,6 +46,17 @@ class PacingScenarioTest {
   }
 
   @Test
+  void subscriberThatIsNearlyAsFastAsTheOtherStaysLive() {
+    assertThat(measureUnequalSubscribers(920).slowP99Millis()).isLessThan(600);
+  }
+
+  @Test
+  void subscriberOfHalfTheSpeedDoesNotSlowTheMerge() {
+    // The faster subscriber needs 21 s, and the slower one 44 s.
+    assertThat(measureUnequalSubscribers(500).mergeMillis()).isLessThan(24_000);
+  }
+
+  @Test
   void siteThatGrantsNothingDoesNotStopMerge() {
     Scenario scenario = new Scenario(3, 2);
     Simulation simulation = scenario.simulation;
@@ -87,6 +98,41 @@ class PacingScenarioTest {
 
     scenario.waitForDelivery(client.getMessages().getLast(), receivers, SECOND);
     assertThat(backlogFrameCount[0]).isZero();
+  }
+
+  private record Result(long mergeMillis, long slowP99Millis) {}
+
+  /** Two servers merge 20,000 messages. One has a subscriber that takes 1,000 a second. */
+  private static Result measureUnequalSubscribers(int slowMessagesPerSecond) {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.cacheBytes = 64 << 20;
+    Scenario scenario = new Scenario(settings, server -> server.getSiteIndex() == 0);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedSubscriber> subscribers = scenario.getSubscribers(simulation.getSite(1));
+    subscribers.getFirst().setMessagesPerSecond(1000);
+    subscribers.getLast().setMessagesPerSecond(slowMessagesPerSecond);
+    subscribers.forEach(subscriber -> subscriber.setReadAheadMicros(10 * MILLISECOND));
+    Runnable heal = scenario.isolate(simulation.getSite(2));
+    scenario.startTraffic(scenario.getServer("site2-1"), 100, 20, 1000);
+    scenario.runFor(10 * SECOND);
+    scenario.stopTraffic();
+    List<SimulatedClient> live = scenario.startTraffic(simulation.getSite(1), 25);
+
+    heal.run();
+    long healMicros = simulation.getNowMicros();
+    long mergeMicros = simulation.waitForOneView(simulation.getServers(), 60 * SECOND);
+    subscribers.forEach(subscriber -> subscriber.setMessagesPerSecond(1_000_000));
+    scenario.finish();
+
+    Result result =
+        new Result(
+            mergeMicros / MILLISECOND,
+            scenario.computeLatencyMillis(
+                live,
+                subscribers.subList(1, 2),
+                new Scenario.Interval(healMicros, healMicros + mergeMicros),
+                0.99));
+    return result;
   }
 
   /** Site 2 gets the backlog of site 3 only through site 1, over a link that live traffic loads. */

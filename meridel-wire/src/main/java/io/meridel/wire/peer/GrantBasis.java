@@ -9,6 +9,11 @@ public enum GrantBasis {
   ONE_SUBSCRIBER,
   SEVERAL_SUBSCRIBERS,
 
+  /**
+   * A subscriber that is nearly as fast as the merge catches up, so no quantile skips the grant.
+   */
+  RECOVERING,
+
   /** The history of a subscriber leaves no space for backlog, so the grant does not count. */
   BLOCKED;
 
@@ -24,6 +29,9 @@ public enum GrantBasis {
     List<GrantBasis> unblocked = servers.stream().filter(basis -> basis != BLOCKED).toList();
     if (unblocked.isEmpty()) {
       return BLOCKED;
+    }
+    if (unblocked.contains(RECOVERING)) {
+      return RECOVERING;
     }
     return unblocked.contains(SEVERAL_SUBSCRIBERS)
         ? SEVERAL_SUBSCRIBERS
