@@ -42,8 +42,15 @@ final class RangeIndex<T> {
     int start;
     int end;
 
+    /** An earlier result of {@link #findEnd}, as a hint. */
+    private int previousEnd;
+
     StreamEntries(long stream) {
       this.stream = stream;
+    }
+
+    long getFirst(int index) {
+      return fields[index * FIELD_COUNT + FIRST];
     }
 
     long getLast(int index) {
@@ -66,17 +73,29 @@ final class RangeIndex<T> {
 
     /** Returns the index after the entries that start at or before {@code sequence}. */
     int findEnd(long sequence) {
-      int high = end;
-      int low = end > start && fields[(end - 1) * FIELD_COUNT + FIRST] <= sequence ? end : start;
-      while (low < high) {
+      if (end == start || getFirst(end - 1) <= sequence) {
+        return end;
+      }
+      if (getFirst(start) > sequence) {
+        return start;
+      }
+      // Most lookups repeat the previous one, or are for a neighbour of it.
+      int low = Math.max(start, previousEnd - 2);
+      int high = Math.min(end - 1, previousEnd + 1);
+      if (low >= high || getFirst(low) > sequence || getFirst(high) <= sequence) {
+        low = start;
+        high = getFirst(start + 1) > sequence ? start + 1 : end - 1;
+      }
+      while (low + 1 < high) {
         int middle = (low + high) >>> 1;
-        if (fields[middle * FIELD_COUNT + FIRST] <= sequence) {
-          low = middle + 1;
+        if (getFirst(middle) <= sequence) {
+          low = middle;
         } else {
           high = middle;
         }
       }
-      return low;
+      previousEnd = high == start + 1 ? previousEnd : high;
+      return high;
     }
 
     void add(long first, long last, long priority, T value) {

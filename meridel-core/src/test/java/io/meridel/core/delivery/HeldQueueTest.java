@@ -54,7 +54,7 @@ class HeldQueueTest {
 
   @Test
   void readsCatchUpWithGrowingStream() {
-    receiveBatches(1000);
+    receiveBatches(2000);
 
     HeldQueue.Entry lastEntry;
     do {
@@ -73,7 +73,7 @@ class HeldQueueTest {
   @Test
   void deliveryContinuesAfterSkipDuringRead() {
     receiveBatches(2000);
-    streams.advanceDeliveryAppended(stream, 600);
+    streams.advanceDeliveryAppended(stream, 1100);
     assertThat(queue.peek()).isNull();
 
     streams.advanceDeliveryAppended(stream, 1990);
