@@ -9,7 +9,6 @@ import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
-import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -150,7 +149,7 @@ final class OutboxBuffer {
 
     run.add(subject, headers, payload, callback);
     if (message.isRetained()) {
-      run.markRetained(RetainedBlocks.hashSubject(message.subject(), !payload.hasRemaining()));
+      run.markRetained();
     }
     return startsRun;
   }

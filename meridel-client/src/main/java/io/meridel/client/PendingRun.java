@@ -5,7 +5,6 @@ import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
-import io.meridel.wire.message.RetainedBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class PendingRun implements RunBlock {
   private MessageBlockBuilder block;
   private final List<Consumer<PublishOutcome>> callbacks = new ArrayList<>();
   private final long startNanos;
-  private final List<Long> retainedSubjectHashes = new ArrayList<>();
+  private boolean hasRetained;
   private long chargedBytes;
   private int completedCount;
   private @Nullable List<CompletableFuture<PublishOutcome>> finalOutcomes;
@@ -56,12 +55,8 @@ final class PendingRun implements RunBlock {
   }
 
   /** Notes that the last added message is retained. */
-  void markRetained(long subjectHash) {
-    retainedSubjectHashes.add(subjectHash);
-  }
-
-  List<Long> getRetainedSubjectHashes() {
-    return retainedSubjectHashes;
+  void markRetained() {
+    hasRetained = true;
   }
 
   /** Copies each message to a run of its own. {@link #passFinalOutcomes} must follow. */
@@ -72,8 +67,7 @@ final class PendingRun implements RunBlock {
       PendingRun part =
           new PendingRun(reader.getHeadersLength() + reader.getPayloadLength(), startNanos);
       if (reader.isRetained()) {
-        part.markRetained(
-            RetainedBlocks.hashSubject(reader.getSubject(), reader.getPayloadLength() == 0));
+        part.markRetained();
       }
       part.block.add(reader);
       part.callbacks.add(callbacks.get(reader.getIndex()));
@@ -109,7 +103,7 @@ final class PendingRun implements RunBlock {
 
   @Override
   public boolean hasRetained() {
-    return !retainedSubjectHashes.isEmpty();
+    return hasRetained;
   }
 
   @Override

@@ -10,12 +10,10 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
-import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageLimits;
-import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.Subjects;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -271,7 +269,6 @@ final class PublishPipeline extends RunSender<PendingRun> {
       int contentBytes = headers.length + payload.remaining();
       if (openRun != null
           && (!openRun.hasFreeSpace(subject.length, contentBytes)
-              || openRun.getRetainedSubjectHashes().size() == ClientProtocol.MAX_QUERY_SUBJECTS
               || openRun.getBlockBytes() >= state.getMaxRunBytes())) {
         sealOpenRun();
       }
@@ -286,7 +283,7 @@ final class PublishPipeline extends RunSender<PendingRun> {
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
       if (message.isRetained()) {
-        run.markRetained(RetainedBlocks.hashSubject(message.subject(), !payload.hasRemaining()));
+        run.markRetained();
       }
       bufferedBytes += run.getChargedBytes();
 
@@ -483,11 +480,6 @@ final class PublishPipeline extends RunSender<PendingRun> {
                           new PublishOutcome.Stored(
                               storedClusterId, boundProducer, stored, firstCopies, index)));
       reportDueRefusals();
-    }
-
-    @Override
-    public List<Long> getRetainedSubjectHashes(PendingRun run) {
-      return run.getRetainedSubjectHashes();
     }
 
     @Override

@@ -192,11 +192,6 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
     return entry.block().size();
   }
 
-  @Override
-  public List<Long> getRetainedSubjectHashes(OutboxEntry entry) {
-    return List.of();
-  }
-
   private static List<Row> splitRow(Row row) {
     return Row.createRows(row.position() - 1, row.entry().splitMessages());
   }

@@ -8,10 +8,8 @@ import io.meridel.wire.PreviousServers;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.UnknownPast;
 import io.meridel.wire.client.ClientFrame;
-import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ServerFrame;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -189,14 +187,10 @@ public final class ProducerState<T> {
     if (!sessionOpen || isQueryPending()) {
       return null;
     }
-    List<Long> subjectHashes = new ArrayList<>();
+
     for (Run<T> run : listUnfixedRuns()) {
       if (run.firstToken == null) {
-        List<Long> runHashes = listener.getRetainedSubjectHashes(run.messages());
-        if (subjectHashes.size() + runHashes.size() > ClientProtocol.MAX_QUERY_SUBJECTS) {
-          break;
-        }
-        subjectHashes.addAll(runHashes);
+
         queriedSequence = run.getLastSequence();
       } else if (!isQueryPending()) {
         fixedSequence = run.getLastSequence();
@@ -205,7 +199,7 @@ public final class ProducerState<T> {
     return isQueryPending()
         ? new ClientFrame.GetFrontier(
             session,
-            subjectHashes,
+            List.of(),
             describePreviousServers(
                 listUnfixedRuns().stream().filter(run -> run.firstSequence() <= queriedSequence)))
         : null;
@@ -588,8 +582,5 @@ public final class ProducerState<T> {
     List<T> splitMessages(T messages);
 
     int getBlockBytes(T messages);
-
-    /** Returns at most {@link ClientProtocol#MAX_QUERY_SUBJECTS} hashes. */
-    List<Long> getRetainedSubjectHashes(T messages);
   }
 }

@@ -211,11 +211,6 @@ class ProducerStateTest {
               }
 
               @Override
-              public List<Long> getRetainedSubjectHashes(String messages) {
-                return List.of();
-              }
-
-              @Override
               public int getBlockBytes(String messages) {
                 return messages.length();
               }

@@ -198,7 +198,7 @@ public final class LogFixture implements Log.Replay, Log.Listener {
   }
 
   /** Returns an id of {@code name} that ends with the leading bits of {@code digest}. */
-  static ProducerId createDigestId(ProducerId name, long digest) {
+  public static ProducerId createDigestId(ProducerId name, long digest) {
     long bits = digest >>> (Long.SIZE - Byte.SIZE * NamedIds.DIGEST_BYTES);
     return new ProducerId(name.high(), NamedIds.getNumberingKey(name).low() + Math.max(3, bits));
   }

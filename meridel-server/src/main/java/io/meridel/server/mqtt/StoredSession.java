@@ -116,7 +116,7 @@ record StoredSession(
   /**
    * The QoS 2 messages from the client whose PUBREL has not arrived.
    *
-   * @param nextId an id whose {@code high} half all unnamed producers of the session share
+   * @param nextId an id whose {@code high} half all producers of the session share
    * @param inherited unused since 0.3.0
    */
   record Receipts(MessageId nextId, boolean inherited, List<ReceiptRun> runs) {}

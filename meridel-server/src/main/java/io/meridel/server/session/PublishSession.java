@@ -3,6 +3,7 @@ package io.meridel.server.session;
 import io.meridel.core.Publisher;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
@@ -14,6 +15,7 @@ import io.meridel.wire.message.InvalidMessageException;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
+import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -155,10 +157,12 @@ public final class PublishSession {
 
   /** A run that exceeds the quota passes if it is a duplicate, which only the node can tell. */
   private void passToNode(ProducerRun run, Frontier token, SharedBuffer block) {
-    InvalidMessageException quotaError = runs.getLast().quotaError;
+    InvalidMessageException reservationError = runs.getLast().quotaError;
     block.retain();
     loop.execute(
         () -> {
+          InvalidMessageException quotaError =
+              reservationError != null ? reservationError : findReplacementError(run, block);
           if (!refusedAtNode && quotaError != null && !loop.getNode().hasDeliveredRun(run)) {
             refusedAtNode = true;
             postRefusal(run.firstSequence(), quotaError);
@@ -169,6 +173,34 @@ public final class PublishSession {
           }
           block.release();
         });
+  }
+
+  /**
+   * A reservation assumes that a run replaces all values of its subjects. Only the node can tell
+   * whether the run's first token covers them.
+   */
+  private @Nullable InvalidMessageException findReplacementError(
+      ProducerRun run, SharedBuffer block) {
+    RetainedBlocks.Context context =
+        RetainedBlocks.isEnvelope(block) ? RetainedBlocks.decodeContext(block) : null;
+    return context == null
+            || !context.resent()
+            || services.retainedQuota.fitsAsReplacement(
+                RetainedBlocks.unwrapBlock(block), run.count(), value -> mayReplace(context, value))
+        ? null
+        : new InvalidMessageException(
+            RefusalReason.RETAINED_QUOTA,
+            "the retained state is at its quota, and the message's first token does not cover the present values of its subject");
+  }
+
+  private boolean mayReplace(RetainedBlocks.Context context, RetainedMessage value) {
+    ProducerId valueProducer = value.id().producer();
+    if (valueProducer.equals(producer)
+        || (valueProducer.high() == producer.high() && !context.clientPredecessors().isEmpty())) {
+      return true;
+    }
+    CausalOrder order = loop.getNode().compareTokens(value.computeToken(), context.predecessors());
+    return order != CausalOrder.AFTER && order != CausalOrder.CONCURRENT;
   }
 
   /**

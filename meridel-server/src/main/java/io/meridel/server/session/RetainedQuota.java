@@ -12,6 +12,7 @@ import io.meridel.wire.message.RetainedMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,36 @@ final class RetainedQuota {
    */
   Runnable reserveGrowth(SharedBuffer block, @Nullable ProducerId replacedProducer) {
     RetainedState state = source.get().getLatestState();
+    Map<Key, Long> growthByKey =
+        computeGrowth(
+            state,
+            block,
+            replacedProducer,
+            value -> replacedProducer == null || isFromProducer(value, replacedProducer));
+    addReservations(growthByKey, state.getByteCount());
+    return () -> removeReservations(growthByKey);
+  }
+
+  /**
+   * Returns whether {@code block} fits if it replaces only the values that {@code isReplaced}
+   * accepts. That is called only near the quota.
+   */
+  boolean fitsAsReplacement(
+      SharedBuffer block, int messageCount, Predicate<RetainedMessage> isReplaced) {
+    RetainedState state = source.get().getLatestState();
+    long freeBytes = Math.max(0, limit.getAsLong() - state.getByteCount());
+    return block.size() + messageCount * RetainedMessage.computeBytes("", 0, 0) <= freeBytes
+        || computeGrowth(state, block, null, isReplaced).values().stream()
+                .mapToLong(bytes -> Math.max(0, bytes))
+                .sum()
+            <= freeBytes;
+  }
+
+  private static Map<Key, Long> computeGrowth(
+      RetainedState state,
+      SharedBuffer block,
+      @Nullable ProducerId replacedProducer,
+      Predicate<RetainedMessage> isReplaced) {
     Map<Key, Long> growthByKey = new HashMap<>();
     for (MessageReader reader = MessageBlock.parse(block).createReader(); reader.advance(); ) {
       if (reader.getPayloadLength() > 0 && reader.isRetained()) {
@@ -53,9 +84,7 @@ final class RetainedQuota {
             RetainedMessage.computeBytes(
                     subject, reader.getHeadersLength(), reader.getPayloadLength())
                 - state.getMessages(subject).stream()
-                    .filter(
-                        value ->
-                            replacedProducer == null || isFromProducer(value, replacedProducer))
+                    .filter(isReplaced)
                     .mapToLong(
                         value ->
                             RetainedMessage.computeBytes(
@@ -64,8 +93,7 @@ final class RetainedQuota {
         growthByKey.merge(new Key(subject, replacedProducer), growthBytes, Math::max);
       }
     }
-    addReservations(growthByKey, state.getByteCount());
-    return () -> removeReservations(growthByKey);
+    return growthByKey;
   }
 
   /** All ids of one MQTT client share their high half. */

@@ -14,7 +14,6 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ServerFrame;
-import io.meridel.wire.message.RetainedBlocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -502,17 +501,6 @@ public final class SimulatedClient {
     @Override
     public List<List<SentMessage>> splitMessages(List<SentMessage> run) {
       return run.stream().map(List::of).toList();
-    }
-
-    @Override
-    public List<Long> getRetainedSubjectHashes(List<SentMessage> run) {
-      return run.stream()
-          .filter(message -> message.retainedSubject != null)
-          .map(
-              message ->
-                  RetainedBlocks.hashSubject(
-                      Objects.requireNonNull(message.retainedSubject), message.deletion))
-          .toList();
     }
 
     @Override

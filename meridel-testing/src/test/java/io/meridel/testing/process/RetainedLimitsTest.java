@@ -56,6 +56,26 @@ class RetainedLimitsTest {
     assertThat(connectClient().getRetainedState("big/0", "big/1").messages()).hasSize(1);
   }
 
+  /** The outbox's context is older than the value of the subject, which therefore stays. */
+  @Test
+  void fullStateRefusesAValueThatDoesNotReplaceThePresentOne() throws Exception {
+    harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
+    publishAll(List.of(createValue("first", 1)));
+    drainOutbox("stale", null);
+    fillState();
+
+    try (FileOutbox outbox = FileOutbox.open(directory.resolve("stale"))) {
+      outbox.enqueue(createValue("big/0", 100_000));
+      try (MeridelClient client =
+          MeridelClient.connect(harness.createClientOptions("site1-1").setOutbox(outbox))) {
+        assertThat(client.awaitOutcomes(Duration.ofSeconds(2))).isFalse();
+        publishAll(List.of(OutgoingMessage.createDeletion("big/1")));
+        assertThat(client.awaitOutcomes(ProcessCluster.TIMEOUT)).isTrue();
+      }
+    }
+    assertThat(connectClient().getRetainedState("big/0").messages()).hasSize(2);
+  }
+
   private void fillState() {
     MeridelClient client = connectClient();
     int subjectCount = 0;

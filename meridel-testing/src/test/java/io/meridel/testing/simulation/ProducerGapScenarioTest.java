@@ -73,6 +73,13 @@ class ProducerGapScenarioTest {
   }
 
   @Test
+  void skippedNumberIsRefusedBesideAMessageThatIsHeldForEver() {
+    publishOther(south, Frontier.of(12_345, 1));
+    assertThat(publish(south, 2, Frontier.EMPTY, "release").refusal)
+        .isEqualTo(RefusalReason.SEQUENCE_GAP);
+  }
+
+  @Test
   void runWithoutATokenWaitsForAPredecessorThatIsOnlyLate() {
     Runnable forward =
         scenario.network.dropFrames(

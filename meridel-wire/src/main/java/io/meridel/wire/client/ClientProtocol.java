@@ -19,9 +19,6 @@ public final class ClientProtocol {
    */
   public static final int MAX_TOKEN_ENTRIES = 16_384;
 
-  /** The bound on the subjects of a frontier query, and so on the retained messages of a run. */
-  public static final int MAX_QUERY_SUBJECTS = 4096;
-
   /**
    * No request has this id. A {@link ServerFrame.Waiting} with it advises the client to move to a
    * server that accepts its {@link ClientFrame.CheckMove}. A client may ignore that.

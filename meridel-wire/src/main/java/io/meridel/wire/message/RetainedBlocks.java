@@ -2,7 +2,6 @@ package io.meridel.wire.message;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -107,20 +106,7 @@ public final class RetainedBlocks {
     return TRAILER_CODEC.decode(body.slice(end - length, length));
   }
 
-  /**
-   * Returns the key by which a frontier query names a retained message. Its lowest bit is {@code
-   * deletion}. A collision adds a dependency.
-   */
-  public static long hashSubject(String subject, boolean deletion) {
-    return toValueHash(Ids.hashName(subject)) | (deletion ? 1 : 0);
-  }
-
-  /** Returns the hash of the values that a message with {@code subjectHash} can replace. */
-  public static long toValueHash(long subjectHash) {
-    return subjectHash & ~1L;
-  }
-
-  static SharedBuffer unwrapBlock(SharedBuffer block) {
+  public static SharedBuffer unwrapBlock(SharedBuffer block) {
     if (!isEnvelope(block)) {
       return block;
     }
