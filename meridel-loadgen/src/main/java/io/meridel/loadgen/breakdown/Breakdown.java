@@ -124,8 +124,7 @@ public final class Breakdown {
         createMergeRow(
             "Limit: backlog / (median capacity - offered), s",
             merge ->
-                formatSeconds(merge.computeLimitSeconds())
-                    + format(" at %,.0f msg/s", merge.findMedianCapacity())));
+                formatSeconds(merge.computeLimitSeconds()) + " at " + formatCapacity(merge.findMedianCapacity()) + " msg/s"));
     rows.add(
         createMergeRow(
             "Converged, s: 50%, 75%, 90%, last",
@@ -238,7 +237,7 @@ public final class Breakdown {
               formatSeconds(result.seconds()),
               formatSeconds(merge.computeOwnLimitSeconds(result)),
               format("%,.0f", result.backlogCount()),
-              format("%,.0f", server.capacity),
+              formatCapacity(server.capacity),
               format(
                   "%.0f / %.0f",
                   100 * server.computeHostFraction(Sample.HOST_IDLE, phase),
@@ -366,6 +365,10 @@ public final class Breakdown {
                             measure(server -> measure.applyAsDouble(server, phase)), rank))
                 .map(value -> format("%,.0f", value))
                 .collect(Collectors.joining(" / ")));
+  }
+
+  private static String formatCapacity(double capacity) {
+    return Double.isNaN(capacity) ? "unknown" : format("%,.0f", capacity);
   }
 
   private static String formatSeconds(double seconds) {
