@@ -31,6 +31,14 @@ The manual reported a live p99 of 42 s with 500 publishers a server. The cold ge
 1,660 threads waited for one lambda to be linked. Warmed, the same command gave 1.1 and 0.7 s. So the figure was very likely the generator's; that run was
 not repeated on 0.2.0. The live load now runs once before the cut, and a schedule that slips by over 100 ms at p99 fails the run.
 
+**A wrong guess: cold servers.** A server that merges after 4 hours has compiled its live path long before, and the benchmark's have run for seconds. So 15 s of 100,000 live msg/s, with filtered
+subscribers, ran before the cut (c3323626). On 32 cores that gave 1.36, 1.50 and 1.54 million msg/s, against 1.13, 1.49 and 1.50 without, and the compiler's share stayed at 0.15 cores for a million. It is not in the benchmark.
+
+## A billion messages
+
+Their bodies take 1.2 TB at the custodians, and their headers alone 50 GB. So neither a deduplicating disk nor a log of stubs fits. With `--generate` a source runs the normal server over a decorator of `Log`,
+which computes locations and batches from the seed. Its real log has only the first batch of each stream, so retention sees nothing of the rest. The sources' cost is a copy and a checksum in place of a read and a checksum.
+
 ## Release 0.3.0
 
 `merge --railway --messages 12000000` on c0b7811b with only the benchmark added, on 32 idle AMD EPYC cores. **The limit is 2.4 s:** a chain of three processes that only

@@ -110,6 +110,11 @@ The changes of the second row were made together. Their separate gains are from 
 | Decompression left the matcher, except when that has nothing else to do. It costs as much as before. | 0.24 on the matcher | 0.09 |
 | Matches in batches that are over 2 s old wait up to 20 ms to share a write. | 0.33 with the wake-ups | 0.09 |
 
+Where nearly every message matches, nothing changed: `subscribers resume --count 500 --behind 20s` on 5 cores took 1.7, 1.9 and 1.8 s before, and 1.8, 2.2 and 1.8 s after.
+
+In a merge the matcher keeps up with the protocol thread, so that thread woke it for nearly every batch. It now wakes it once for each poll. Subscriptions then took 6.7% of the protocol thread's samples,
+spread over index lookups, cursors and the journal.
+
 Not built:
 
 - **Reading only the subjects of a batch from disk.** The one checksum covers the whole body, so a damaged subject would silently drop a match. The read of whole batches is now half of a replay's cost.

@@ -124,7 +124,10 @@ public final class Breakdown {
         createMergeRow(
             "Limit: backlog / (median capacity - offered), s",
             merge ->
-                formatSeconds(merge.computeLimitSeconds()) + " at " + formatCapacity(merge.findMedianCapacity()) + " msg/s"));
+                formatSeconds(merge.computeLimitSeconds())
+                    + " at "
+                    + formatCapacity(merge.findMedianCapacity())
+                    + " msg/s"));
     rows.add(
         createMergeRow(
             "Converged, s: 50%, 75%, 90%, last",

@@ -192,7 +192,7 @@ final class SharedMatcher {
     passedMembers.addAll(passed);
   }
 
-  private boolean isLive() {
+  boolean isLive() {
     return maxOutputBytes == Long.MAX_VALUE;
   }
 

@@ -166,8 +166,11 @@ final class SharedReader implements EventReader.Selector {
 
   @Override
   public boolean mayMatch(Subscription.Messages range) {
+    // The live reader is the first to match a batch.
     SubjectSummaries.Summary summary =
-        members.size() > MAX_FILTERS_FOR_SKIPPING ? null : summaries.findSummary(range);
+        matcher.isLive() || members.size() > MAX_FILTERS_FOR_SKIPPING
+            ? null
+            : summaries.findSummary(range);
     if (summary == null) {
       return true;
     }
