@@ -7,6 +7,7 @@ import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.Collection;
 
@@ -16,6 +17,7 @@ import java.util.Collection;
  */
 public final class Backlog {
   private final StreamTable streams;
+  private final CurrentView view;
   private final BatchSink sink;
   private final BacklogCounters counters = new BacklogCounters();
   private final BacklogFetcher fetcher;
@@ -30,6 +32,7 @@ public final class Backlog {
       SyncDelay syncDelay,
       BatchSink sink) {
     this.streams = streams;
+    this.view = view;
     this.sink = sink;
     FetchServices services =
         new FetchServices(
@@ -48,6 +51,13 @@ public final class Backlog {
   /** Fetches {@code stream} as ranges until {@link BatchSink#onCaughtUp}. */
   public void start(StreamState stream) {
     fetcher.start(stream);
+  }
+
+  /** Returns whether {@code stream} lacks so much that it need not ask a parent what is backlog. */
+  public boolean isFarBehind(StreamState stream) {
+    return stream.getKnown() - stream.getReceived() > HolderDirectory.BLOCK_MESSAGES
+        && stream.getSequencer() != Ids.NONE
+        && !view.contains(stream.getSequencer());
   }
 
   /** Notes that {@code path} leads to the prefix {@code received}, if the stream is fetched. */

@@ -42,6 +42,8 @@ final class BacklogCredit {
   /** Decays only while requests are open, so that a link that flaps resumes at its full rate. */
   private double peakBytesPerSecond;
 
+  private long appendedBytes;
+  private double appendedBytesPerSecond;
   private long roundTripMicros;
   private double growthBytesPerSecond;
 
@@ -53,6 +55,10 @@ final class BacklogCredit {
   void recordArrival(long byteCount) {
     arrivedBytes += byteCount;
     syncDelay.markBacklog();
+  }
+
+  void recordAppend(long byteCount) {
+    appendedBytes += byteCount;
   }
 
   /**
@@ -71,6 +77,10 @@ final class BacklogCredit {
         bytesPerSecond * Math.exp(-elapsedMicros / timeConstantMicros)
             + arrivedBytes * (SECOND / timeConstantMicros);
     arrivedBytes = 0;
+    appendedBytesPerSecond =
+        appendedBytesPerSecond * Math.exp(-(double) elapsedMicros / RATE_TIME_CONSTANT_MICROS)
+            + (double) appendedBytes * SECOND / RATE_TIME_CONSTANT_MICROS;
+    appendedBytes = 0;
     double decay =
         Math.exp(-(double) elapsedMicros / (PEAK_TIME_CONSTANT_MICROS + 4 * roundTripMicros));
     peakBytesPerSecond = Math.max(bytesPerSecond, peakBytesPerSecond * (requesting ? decay : 1));
@@ -80,10 +90,16 @@ final class BacklogCredit {
     return memoryBytes;
   }
 
-  /** Returns the bytes that may be requested and not yet received. */
-  long computeWindowBytes() {
-    long windowBytes = computeBytes(peakBytesPerSecond, 2 * roundTripMicros + WINDOW_SLACK_MICROS);
-    return Math.min(Math.max(MIN_WINDOW_BYTES, windowBytes), memoryBytes * 3 / 4);
+  /**
+   * Returns the bytes that may be requested and not yet received. They stay ahead of {@code
+   * linkWindowBytes} while those grow faster than the rate shows.
+   */
+  long computeWindowBytes(long linkWindowBytes) {
+    long windowBytes =
+        Math.max(
+            2 * linkWindowBytes,
+            computeBytes(peakBytesPerSecond, 2 * roundTripMicros + WINDOW_SLACK_MICROS));
+    return Math.min(Math.max(MIN_WINDOW_BYTES, windowBytes), memoryBytes * 2 / 3);
   }
 
   /** Returns the size of a request, whose answers live work then waits for at most briefly. */
@@ -109,17 +125,17 @@ final class BacklogCredit {
     if (syncDelay.getLatestDelay() > STALLED_SYNC_MICROS) {
       return 0;
     }
+    long marginMicros = syncDelay.computeMargin();
     long queueMicros =
-        syncDelay.computeExcess() > 0
-            ? syncDelay.computeTarget() / 2
-            : WRITE_QUEUE_MICROS + syncDelay.computeTarget();
+        syncDelay.computeTarget()
+            + WRITE_QUEUE_MICROS * marginMicros / (marginMicros + syncDelay.computeExcess());
     long growthBytes =
         computeBytes(
             DelayController.MIN_RATE_TO_GROWTH * growthBytesPerSecond,
             2 * syncDelay.getLatestDelay());
     return Math.max(
         Math.clamp(growthBytes, SyncDelay.MIN_WINDOW_BYTES, MAX_GROWTH_QUEUE_BYTES),
-        computeBytes(bytesPerSecond, queueMicros));
+        computeBytes(Math.max(bytesPerSecond, appendedBytesPerSecond), queueMicros));
   }
 
   private static long computeBytes(double bytesPerSecond, long durationMicros) {

@@ -114,7 +114,7 @@ final class BacklogFetcher {
       StreamBacklog backlog = request.backlog;
       sink.recordSecondCopy(sender, backlog.getStream().getId(), end.position().durable());
       sink.onAvailable(backlog.getStream(), end.position().received());
-      backlog.getHolders().recordPrefix(request.path, end.position().received());
+      backlog.getHolders().recordPosition(request.path, end.position());
       backlog.onEnd(request, end);
       markChanged(backlog);
     }
@@ -258,9 +258,13 @@ final class BacklogFetcher {
   private boolean appendNext(StreamBacklog backlog) {
     StreamState stream = backlog.getStream();
     RangeBuffer.Entry entry = backlog.findNextBatch(sink.getNextSequence(stream));
-    return entry != null
-        && (entry.urgent() || backlog.mayHoldMore())
-        && sink.offer(stream, entry.batch(), entry.urgent());
+    if (entry == null
+        || !(entry.urgent() || backlog.mayHoldMore())
+        || !sink.offer(stream, entry.batch(), entry.urgent())) {
+      return false;
+    }
+    services.credit().recordAppend(entry.batch().bytes().size());
+    return true;
   }
 
   private void divideCredit() {
@@ -272,7 +276,7 @@ final class BacklogFetcher {
     boolean bounded =
         context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
             && context.getAge(deliveredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
-    long windowBytes = services.credit().computeWindowBytes();
+    long windowBytes = services.credit().computeWindowBytes(services.selector().sumWindowBytes());
     long heldBytes = services.credit().computeHeldBytes(context.getLog().getBacklogCacheBytes());
     for (StreamBacklog backlog : backlogs.values()) {
       double share = computeShare(backlog, totalRate, backlogs.size());

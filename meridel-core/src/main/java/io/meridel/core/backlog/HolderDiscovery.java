@@ -56,9 +56,10 @@ final class HolderDiscovery {
             + Math.min(
                 Timing.RETRY_INTERVAL_MICROS << Math.min(attemptCount, 6),
                 MAX_RETRY_INTERVAL_MICROS);
-    boolean answered = attemptCount == 0 && sequence > queriedSequence;
-    if (!answered
-        && context.getAge(queriedAt) < intervalMicros
+    if (attemptCount == 0 && sequence > queriedSequence) {
+      intervalMicros = links.getMaxRoundTrip();
+    }
+    if (context.getAge(queriedAt) < intervalMicros
         && links.getSiteLinks().stream().allMatch(link -> link.getLiveSince() <= queriedAt)) {
       return false;
     }

@@ -41,7 +41,7 @@ final class HolderMap {
     this.stream = stream;
   }
 
-  /** Returns whether some server has lacked a part of its received prefix. */
+  /** Returns whether some server may lack a part of its received prefix that this one needs. */
   boolean isScattered() {
     return scattered;
   }
@@ -51,6 +51,12 @@ final class HolderMap {
       Knowledge knowledge = getKnowledge(path);
       knowledge.received = Math.max(knowledge.received, received);
     }
+  }
+
+  /** Notes the position in the end of a request. */
+  void recordPosition(HolderPath path, RangeFrame.Position position) {
+    recordPrefix(path, position.received());
+    scattered |= position.trimmed() > stream.getReceived();
   }
 
   /** Makes {@code path} the only remote holder of the prefix {@code sequence}. */

@@ -40,8 +40,16 @@ final class LatenessDetector {
 
   /** {@code slackMicros} covers the round trip and this server's own delays. */
   boolean isLate(OpenRequest request, long now, long slackMicros) {
-    return isOvertaken(request)
-        && now - request.sentAt > MIN_DELAY_MICROS + slackMicros + USUAL_LATENCIES * latencyMicros;
+    return isOvertaken(request) && now - request.sentAt > computeLimitMicros(slackMicros);
+  }
+
+  /** Returns whether the path of a late request is slow throughout, and not just delayed once. */
+  boolean isPathSlow(OpenRequest request, long slackMicros) {
+    return request.statistics.estimateDelayMicros() > computeLimitMicros(slackMicros);
+  }
+
+  private double computeLimitMicros(long slackMicros) {
+    return MIN_DELAY_MICROS + slackMicros + USUAL_LATENCIES * latencyMicros;
   }
 
   private boolean isOvertaken(OpenRequest request) {

@@ -79,7 +79,10 @@ final class LinkWindow {
     if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
       return true;
     }
-    controller.markLimiting(context.getNow());
+    // A window that is mostly unused is unproven, even if its pace delays a burst of requests.
+    if (2 * Math.max(inFlightBytes, lastRequestBytes) >= computeWindowBytes()) {
+      controller.markLimiting(context.getNow());
+    }
     if (inFlightBytes < computeWindowBytes()) {
       context.wakeAt(nextRequestAt);
     }
@@ -121,7 +124,7 @@ final class LinkWindow {
    * would otherwise keep a server that once fell behind from catching up. A link that is narrower
    * than the growth gets no more than that multiple of what it carries.
    */
-  private double computeWindowBytes() {
+  double computeWindowBytes() {
     return Math.max(
         controller.getWindowBytes(),
         DelayController.MIN_RATE_TO_GROWTH

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Servers that disagree about an owner only fetch a piece twice.
  */
 final class PathSelector {
-  private static final long MAX_PIECE_BYTES = 12 << 20;
+  private static final long MAX_PIECE_BYTES = 3 << 20;
 
   /** The classes of piece lengths are wide, so that the servers of a site compute the same. */
-  private static final int PIECE_BITS_STEP = 4;
+  private static final int PIECE_BITS_STEP = 2;
 
   /**
    * Where a request goes.
@@ -58,7 +58,7 @@ final class PathSelector {
     this.links = links;
   }
 
-  /** Returns the messages of one piece, which then has from 0.75 to 12 MiB. */
+  /** Returns the messages of one piece, which then has from 0.75 to 3 MiB. */
   static long computePieceLength(double messageBytes) {
     long maxLength = (long) Math.max(1, MAX_PIECE_BYTES / Math.max(1, messageBytes));
     int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxLength);
@@ -150,6 +150,11 @@ final class PathSelector {
     Peer link =
         choice.site().equals(peer.getInfo().site()) ? peer : links.findSiteLink(choice.site());
     return link == null ? links.getMaxRoundTrip() : link.getRoundTrip();
+  }
+
+  /** Returns the bytes that the windows of all links allow in flight. */
+  long sumWindowBytes() {
+    return (long) windowsBySite.values().stream().mapToDouble(LinkWindow::computeWindowBytes).sum();
   }
 
   /** Sets the rates at which the streams grow whose backlog comes from each site. */

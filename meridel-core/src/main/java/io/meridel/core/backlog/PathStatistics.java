@@ -15,6 +15,8 @@ final class PathStatistics {
   private static final double MIN_BYTES_PER_MICRO = 0.032;
 
   private static final long TYPICAL_REQUEST_BYTES = 256 << 10;
+  private static final long MIN_PENALTY_MICROS = SECOND / 4;
+  private static final int MAX_PENALTY_EXPONENT = 3;
   private static final int MAX_SLOWDOWN = 8;
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
@@ -69,24 +71,32 @@ final class PathStatistics {
     return (long) (Math.max(0, byteCount) / Math.max(MIN_BYTES_PER_MICRO, rate));
   }
 
-  /** The requests that fail together count once. */
-  void recordFailure() {
-    if (context.getAge(failedAt) > SECOND) {
-      failureCount++;
+  /**
+   * Notes the failure of a request of {@code sentAt}. Those that were open together count once, or
+   * twice if the path is {@code slow} throughout.
+   */
+  void recordFailure(long sentAt, boolean slow) {
+    if (sentAt > failedAt || failureCount == 0) {
+      failureCount += slow ? 2 : 1;
+      failedAt = context.getNow();
     }
-    failureCount = Math.max(1, failureCount);
-    failedAt = context.getNow();
   }
 
-  /** Notes that a request of {@code sentAt} was answered in time. */
-  void recordSuccess(long sentAt) {
-    failureCount = sentAt > failedAt ? 0 : failureCount;
+  /** Notes that a request was answered in time. A path must work for a while to be forgiven. */
+  void recordSuccess() {
+    if (context.getAge(failedAt) > computePenaltyMicros() + SECOND) {
+      failureCount = 0;
+    }
   }
 
   /** Returns whether any other path is preferred. */
   boolean isPenalized() {
-    return failureCount > 0
-        && context.getAge(failedAt) < SECOND << Math.min(failureCount, MAX_BACKOFF_EXPONENT);
+    return failureCount > 0 && context.getAge(failedAt) < computePenaltyMicros();
+  }
+
+  /** Returns whether the path has failed again without working in between. */
+  boolean hasFailedRepeatedly() {
+    return failureCount > 1;
   }
 
   /** Returns whether a failure is due for a path that has carried nothing since its last one. */
@@ -96,6 +106,13 @@ final class PathStatistics {
 
   long getFailedAt() {
     return failedAt;
+  }
+
+  /**
+   * While an owner is avoided its pieces may enter the site twice, so the first penalty is short.
+   */
+  private long computePenaltyMicros() {
+    return MIN_PENALTY_MICROS << (2 * Math.clamp(failureCount - 1, 0, MAX_PENALTY_EXPONENT));
   }
 
   boolean isExpired() {

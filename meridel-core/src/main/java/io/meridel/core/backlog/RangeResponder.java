@@ -32,7 +32,10 @@ final class RangeResponder {
   private static final int MAX_READ_COUNT = 16;
   private static final long PENDING_INTERVAL_MICROS = SECOND / 2;
 
-  /** An owner gives up a range after it has had no path for this long, and two round trips. */
+  /**
+   * An owner gives up a range after it has had no path or memory for this long, and two round
+   * trips.
+   */
   private static final long UNREACHABLE_TIMEOUT_MICROS = SECOND / 2;
 
   private final FetchServices services;
@@ -94,10 +97,6 @@ final class RangeResponder {
     }
     dueRanges.add(range);
     if (!request.isDelegated() || range.getLastSequence() <= stream.getReceived()) {
-      return null;
-    }
-    if (!hasMemoryFor(range)) {
-      end(range, Outcome.FAILED);
       return null;
     }
     demandsByStream.computeIfAbsent(stream, _ -> new LinkedHashSet<>()).add(range);
@@ -320,14 +319,6 @@ final class RangeResponder {
         end(range, Outcome.UNREACHABLE);
       }
     }
-  }
-
-  /** An owner that trails its site keeps a part of its memory for its own window. */
-  private boolean hasMemoryFor(ServedRange range) {
-    StreamBacklog backlog = backlogs.apply(range.getStream().getId());
-    return backlog == null
-        || backlog.isArriving(range.getNextSequence())
-        || services.requests().getUsedBytes() < services.credit().getMemoryBytes() * 7 / 8;
   }
 
   private @Nullable ServedRange findForwarded(Peer sender, long id) {

@@ -156,10 +156,12 @@ final class StreamBacklog {
   void serveDemands(Iterable<ServedRange> demands) {
     dropPrefix(stream.getReceived());
     unlocatedSequence = 0;
+    // An owner that trails its site keeps a part of its memory for its own window.
+    long maxUsedBytes = services.credit().getMemoryBytes() * 7 / 8;
     for (ServedRange demand : demands) {
       long last = Math.min(demand.getLastSequence(), stream.getKnown());
       for (long sequence = findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
-          sequence <= last && mayRequest(sequence);
+          sequence <= last && mayRequest(sequence, maxUsedBytes);
           sequence = findGap(sequence)) {
         Choice choice =
             services
@@ -187,7 +189,7 @@ final class StreamBacklog {
         Math.min(
             Math.max(windowBytes, (long) (4 * meter.getBatchBytes())),
             services.sink().computeCreditBytes(stream));
-    if (sequence > computeEnd() || !mayRequest(sequence)) {
+    if (sequence > computeEnd() || !mayRequest(sequence, services.credit().getMemoryBytes())) {
       return false;
     }
     if (allowedBytes <= 0 || sequence >= next + countMessages(allowedBytes)) {
@@ -327,14 +329,14 @@ final class StreamBacklog {
               new StreamRange(stream.getId(), next, request.lastSequence),
               end.position());
       case FAILED -> {
-        fail(request);
+        fail(request, false);
         return;
       }
       case UNREACHABLE -> {
         if (!request.choice.delegated()) {
           holders.remove(request.path);
         } else if (hasOwnPath(next, request.sentAt)) {
-          request.statistics.recordFailure();
+          request.statistics.recordFailure(request.sentAt, false);
         }
       }
     }
@@ -379,10 +381,11 @@ final class StreamBacklog {
           peer.reconnect();
         }
         timedOut |= !request.choice.delegated();
-        fail(request);
+        fail(request, false);
       } else if (isLate(request, roundTripMicros + localDelayMicros) && hasAlternative(request)) {
         services.counters().hedgeCount++;
-        fail(request);
+        LatenessDetector detector = services.selector().getDetector(request.choice);
+        fail(request, detector.isPathSlow(request, roundTripMicros + localDelayMicros));
       }
     }
     if (context.getAge(sampledAt) >= SECOND / 4 + 3 * roundTripMicros / 2) {
@@ -470,11 +473,11 @@ final class StreamBacklog {
   }
 
   /** The next batch needs no free memory, and only one request precedes the first sizes. */
-  private boolean mayRequest(long sequence) {
+  private boolean mayRequest(long sequence, long maxUsedBytes) {
     return context.getNow() >= pausedUntil
         && (sequence == stream.getReceived() + 1
             || ((meter.hasSizes() || requests.isEmpty())
-                && services.requests().getUsedBytes() < services.credit().getMemoryBytes()));
+                && services.requests().getUsedBytes() < maxUsedBytes));
   }
 
   private long findGap(long from) {
@@ -524,21 +527,29 @@ final class StreamBacklog {
         .selector()
         .getDetector(request.choice)
         .recordCompletion(request, context.getNow())) {
-      request.statistics.recordSuccess(request.sentAt);
+      request.statistics.recordSuccess();
     }
   }
 
-  /** All requests of a path are late once one of them has failed. */
+  /**
+   * A late request matters only while delivery waits for it, or for another of its path. When a
+   * path fails repeatedly, all of its requests are late.
+   */
   private boolean isLate(OpenRequest request, long slackMicros) {
-    return request.sentAt < request.statistics.getFailedAt()
-        || services
-            .selector()
-            .getDetector(request.choice)
-            .isLate(request, context.getNow(), slackMicros);
+    boolean pathFailed = request.sentAt < request.statistics.getFailedAt();
+    boolean blocking =
+        stream.getDeliveryAppended() == stream.getReceived()
+            && findFirstAwaited(request) == stream.getReceived() + 1;
+    return (pathFailed && request.statistics.hasFailedRepeatedly())
+        || ((pathFailed || blocking)
+            && services
+                .selector()
+                .getDetector(request.choice)
+                .isLate(request, context.getNow(), slackMicros));
   }
 
-  private void fail(OpenRequest request) {
-    request.statistics.recordFailure();
+  private void fail(OpenRequest request, boolean slowPath) {
+    request.statistics.recordFailure(request.sentAt, slowPath);
     cancel(request);
   }
 

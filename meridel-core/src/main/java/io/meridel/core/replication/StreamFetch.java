@@ -271,6 +271,8 @@ final class StreamFetch {
       startRangeFetch();
     } else if (request.getParentRoute() == Route.RANGES && !request.isParentAhead()) {
       joinRangeFetch();
+    } else if (request.getIdleDuration() > IDLE_TIMEOUT_MICROS && backlog.isFarBehind(stream)) {
+      startRangeFetch();
     }
     if (isFetchingRanges()) {
       return;

@@ -15,7 +15,7 @@ public record LocalConfig(
     ServerConfig server,
     Settings settings,
     Path baseDirectory) {
-  private static final long BACKLOG_BYTES_PER_CORE = 48 << 20;
+  private static final long BACKLOG_BYTES_PER_CORE = 80 << 20;
   private static final long MAX_BACKLOG_BYTES = 1 << 30;
 
   public static LocalConfig read(Path clusterFile, String serverId) {

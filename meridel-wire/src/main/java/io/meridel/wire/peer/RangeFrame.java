@@ -17,9 +17,9 @@ public sealed interface RangeFrame extends PeerFrame {
     SENT,
     /** The holder has released, cannot read or has not received the next batch. */
     MISSING,
-    /** The server has no memory for the range, or its answers may be lost. */
+    /** Answers may be lost with a connection. */
     FAILED,
-    /** The server was to fetch or forward the range, and has no path to a holder. */
+    /** The server was to fetch or forward the range, and has no path to a holder or no memory. */
     UNREACHABLE
   }
 
