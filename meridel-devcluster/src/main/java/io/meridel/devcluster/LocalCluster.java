@@ -168,6 +168,7 @@ public final class LocalCluster {
 
   public void pauseServers(String names) {
     signalRunningServers(names, Signal.STOP);
+    processes.waitUntilStopped(topology.resolveServers(names));
   }
 
   public void resumeServers(String names) {

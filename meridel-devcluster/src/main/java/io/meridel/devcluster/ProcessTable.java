@@ -76,6 +76,16 @@ final class ProcessTable {
     }
   }
 
+  /** A thread that waits for a disk can outlast the timeout, and stops when that call returns. */
+  void waitUntilStopped(List<String> names) {
+    Polling.waitUntil(
+        KILL_TIMEOUT,
+        () ->
+            names.stream()
+                .flatMap(name -> findProcess(name).stream())
+                .allMatch(ProcessIdentity::isStopped));
+  }
+
   List<String> listNames() {
     return List.of(Objects.requireNonNull(directory.getProcessDirectory().toFile().list()));
   }

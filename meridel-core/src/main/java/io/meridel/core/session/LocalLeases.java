@@ -489,8 +489,8 @@ final class LocalLeases {
     }
 
     @Override
-    public void confirmCurrent(Runnable action) {
-      gate.runWhenOpen(action);
+    public void confirmCurrent(long monotonicMicros, Runnable action) {
+      gate.runWhenOpen(context.toNodeTime(monotonicMicros), action);
     }
 
     @Override

@@ -39,9 +39,9 @@ final class PublishGates {
       return !contested && hasPassedPause(nowMicros);
     }
 
-    void runWhenOpen(Runnable action) {
+    void runWhenOpen(long requestedAtMicros, Runnable action) {
       pauseBarrier.tick();
-      waiters.add(new Waiter(context.getNow(), action));
+      waiters.add(new Waiter(Math.max(context.getNow(), requestedAtMicros), action));
       update();
     }
 
@@ -85,7 +85,7 @@ final class PublishGates {
         onSuperseded.run();
       }
       while (!waiters.isEmpty()
-          && hasPassedPause(context.getNow())
+          && hasPassedPause(Math.max(context.getNow(), waiters.getFirst().requestedAtMicros))
           && !awaitsAttempt(waiters.getFirst().requestedAtMicros)) {
         waiters.remove().action.run();
       }

@@ -47,8 +47,11 @@ public interface SessionLease {
   /**
    * Runs {@code action} once the client is known to have no later connection, or that waits for
    * this one. Actions run in order, and {@link Listener#onSuperseded} replaces them otherwise.
+   *
+   * @param monotonicMicros the time of the caller, which is ahead of the node's after a pause in a
+   *     cycle
    */
-  void confirmCurrent(Runnable action);
+  void confirmCurrent(long monotonicMicros, Runnable action);
 
   /** Reports that the client has been told of the grant, which ends its earlier connections. */
   void accept();

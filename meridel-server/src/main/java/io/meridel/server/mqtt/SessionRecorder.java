@@ -173,7 +173,8 @@ final class SessionRecorder {
 
   /** See {@link SessionLease#confirmCurrent}. */
   void runWhenCurrent(Runnable action) {
-    callLease(target -> target.confirmCurrent(() -> Tasks.post(executor, action)));
+    long nowMicros = loop.getMonotonicMicros();
+    callLease(target -> target.confirmCurrent(nowMicros, () -> Tasks.post(executor, action)));
   }
 
   /** Returns whether an earlier confirmation is known to have covered a message. */

@@ -516,7 +516,7 @@ class ClientSessionScenarioTest {
     Connection old = new Connection(scenario, "site1-1", request);
     new Connection(scenario, "site2-1", request);
     AtomicBoolean published = new AtomicBoolean();
-    old.execute(() -> old.getLease().confirmCurrent(() -> published.set(true)));
+    old.execute(() -> old.getLease().confirmCurrent(0, () -> published.set(true)));
     scenario.runFor(SECOND);
 
     assertThat(published).isFalse();
@@ -546,7 +546,7 @@ class ClientSessionScenarioTest {
       scenario.runFor(3 * SECOND);
     }
     AtomicBoolean published = new AtomicBoolean();
-    connection.execute(() -> connection.getLease().confirmCurrent(() -> published.set(true)));
+    connection.execute(() -> connection.getLease().confirmCurrent(0, () -> published.set(true)));
 
     scenario.simulation.waitUntil("the message may be published", 2 * SECOND, published::get);
   }
@@ -564,7 +564,7 @@ class ClientSessionScenarioTest {
     new Connection(scenario, "site1-2", request);
     assertThat(old.getLease().isCurrent(process.getMonotonicMicros())).isFalse();
     AtomicBoolean published = new AtomicBoolean();
-    old.execute(() -> old.getLease().confirmCurrent(() -> published.set(true)));
+    old.execute(() -> old.getLease().confirmCurrent(0, () -> published.set(true)));
     resume.run();
     scenario.runFor(2 * SECOND);
     heal.run();
@@ -572,6 +572,27 @@ class ClientSessionScenarioTest {
 
     assertThat(published).isFalse();
     assertThat(old.outcome).isEqualTo("superseded");
+  }
+
+  /**
+   * The node's time is that of its cycle's start, so only the caller's shows a pause since then.
+   */
+  @Test
+  void pauseInsideACyclePublishesNothingInThatCycle() {
+    Scenario scenario = new Scenario(1, 3);
+    Connection old =
+        new Connection(scenario, "site1-1", new SessionLease.Request(KEY, false, false, false));
+    ServerProcess process = Objects.requireNonNull(old.server.getProcess());
+    AtomicBoolean published = new AtomicBoolean();
+
+    old.execute(
+        () ->
+            old.getLease()
+                .confirmCurrent(
+                    process.getMonotonicMicros() + 2 * SECOND, () -> published.set(true)));
+    scenario.runFor(SECOND / 10);
+
+    assertThat(published).isFalse();
   }
 
   @Test
