@@ -137,9 +137,11 @@ final class BulkWriter {
     }
   }
 
-  /** Releases the buffers of the queued batches. */
+  /** Releases the buffers of the queued batches, except those that a thread may still write. */
   void releaseBatches() {
-    writes.forEach(write -> queue.addAll(write.pending));
+    writes.stream()
+        .filter(write -> write.finished || write.segment == null)
+        .forEach(write -> queue.addAll(write.pending));
     queue.forEach(pending -> pending.batch().bytes().release());
     queue.clear();
     writes.clear();
