@@ -111,7 +111,11 @@ final class LinkWindow {
         arrivalBytesPerSecond * Math.exp(-(double) context.getAge(answeredAt) / SECOND)
             + answer.length();
     answeredAt = context.getNow();
-    delayMicros = pathDelayMicros;
+    // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
+    long ownMicros = (long) (answer.length() / arrivalBytesPerSecond * SECOND) - MAX_REQUEST_MICROS;
+    long waitMicros =
+        answer.latencyMicros() - (roundTripMicros - pathDelayMicros) - Math.max(0, ownMicros);
+    delayMicros = Math.clamp(waitMicros, 0, pathDelayMicros);
     if (answer.latencyMicros() > roundTripMicros + MAX_UNEXPLAINED_LATENCY_MICROS) {
       // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
       delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
