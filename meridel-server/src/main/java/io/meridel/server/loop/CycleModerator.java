@@ -47,11 +47,11 @@ final class CycleModerator {
    * Each site's streams cause cycles of their own. Their batches already wait several times this
    * long to be sealed, so longer intervals add little latency.
    */
-  static long computeMinIntervalMicros(int cores, int siteCount) {
+  static long computeMinIntervalMicros(int siteCount) {
     return Math.clamp(
         (siteCount - 1) * INTERVAL_PER_REMOTE_SITE_MICROS,
         MIN_INTERVAL_MICROS,
-        cores > 2 ? MAX_TRAFFIC_INTERVAL_MICROS : MAX_INTERVAL_MICROS);
+        MAX_INTERVAL_MICROS);
   }
 
   /**

@@ -72,8 +72,7 @@ public final class NodeLoop implements Executor, AutoCloseable {
     this(
         "node",
         config.settings().timeScale(),
-        CycleModerator.computeMinIntervalMicros(
-            config.settings().cores(), config.cluster().sites().size()),
+        CycleModerator.computeMinIntervalMicros(config.cluster().sites().size()),
         failureHandler);
   }
 

@@ -11,11 +11,10 @@ final class CycleModeratorTest {
   private long wakeUpLatencyMicros = 100;
 
   @Test
-  void minimumIntervalGrowsWithTheSiteCountOnServersOfAnySize() {
-    assertThat(CycleModerator.computeMinIntervalMicros(6, 1)).isEqualTo(500);
-    assertThat(CycleModerator.computeMinIntervalMicros(6, 4)).isEqualTo(1050);
-    assertThat(CycleModerator.computeMinIntervalMicros(6, 14)).isEqualTo(2000);
-    assertThat(CycleModerator.computeMinIntervalMicros(2, 14)).isEqualTo(3000);
+  void minimumIntervalGrowsWithTheSiteCount() {
+    assertThat(CycleModerator.computeMinIntervalMicros(1)).isEqualTo(500);
+    assertThat(CycleModerator.computeMinIntervalMicros(4)).isEqualTo(1050);
+    assertThat(CycleModerator.computeMinIntervalMicros(14)).isEqualTo(3000);
   }
 
   @Test
