@@ -8,9 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.meridel.client.ClientOptions;
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
+import io.meridel.client.OutboxListener;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
@@ -152,6 +155,35 @@ class SecuredClusterTest {
             "--count",
             "1");
     assertThat(denied.exitCode()).isOne();
+  }
+
+  @Test
+  void anOutboxResendsOnlyAsTheUserThatSentFirst(@TempDir Path outboxDirectory) throws Exception {
+    try (FileOutbox outbox = FileOutbox.open(outboxDirectory.resolve("outbox"))) {
+      outbox.enqueue(OutgoingMessage.of("forbidden", new byte[1]));
+      outbox.enqueue(OutgoingMessage.of("crew/outbox", new byte[1]));
+      BlockingQueue<String> refusedIds = new LinkedBlockingQueue<>();
+      ClientOptions crew =
+          createOptions(0, "crew")
+              .setOutbox(outbox)
+              .setOutboxListener(
+                  new OutboxListener() {
+                    @Override
+                    public void onRefused(String entryId, OutgoingMessage message, String reason) {
+                      refusedIds.add(entryId);
+                    }
+                  });
+      MeridelClient first = MeridelClient.connect(crew);
+      String refusedId = refusedIds.take();
+      first.close(Duration.ZERO);
+
+      assertThatThrownBy(() -> MeridelClient.connect(createOptions(0, "app").setOutbox(outbox)))
+          .hasMessageContaining("unconfirmed messages of user 'crew'");
+      try (MeridelClient second = MeridelClient.connect(crew)) {
+        second.discardEntry(refusedId);
+        assertThat(second.awaitOutcomes(Duration.ofSeconds(60))).isTrue();
+      }
+    }
   }
 
   @Test

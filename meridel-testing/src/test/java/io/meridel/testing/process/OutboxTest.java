@@ -37,7 +37,7 @@ class OutboxTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
   @TempDir Path directory;
   private LocalCluster cluster;
-  private final List<PublishOutcome> outcomes = new CopyOnWriteArrayList<>();
+
   private final List<String> refusedIds = new CopyOnWriteArrayList<>();
 
   private interface Session {
@@ -207,11 +207,6 @@ class OutboxTest {
     OutboxListener listener =
         new OutboxListener() {
           @Override
-          public void onOutcome(OutgoingMessage message, PublishOutcome outcome) {
-            outcomes.add(outcome);
-          }
-
-          @Override
           public void onRefused(String entryId, OutgoingMessage message, String reason) {
             refusedIds.add(entryId);
           }
@@ -227,10 +222,8 @@ class OutboxTest {
     }
   }
 
-  private List<PublishOutcome.Stored> drainOutbox(String file, String server) throws Exception {
-    outcomes.clear();
-    runSession(file, server, (_, client) -> assertThat(client.awaitOutcomes(TIMEOUT)).isTrue());
-    return outcomes.stream().map(PublishOutcome.Stored.class::cast).toList();
+  private List<PublishOutcome.Stored> drainOutbox(String file, String server) {
+    return OutboxFiles.drainOutbox(harness.createClientOptions(server), directory.resolve(file));
   }
 
   private void publishStored(String server, OutgoingMessage message) {

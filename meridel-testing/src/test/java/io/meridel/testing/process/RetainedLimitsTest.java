@@ -2,7 +2,6 @@ package io.meridel.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
@@ -44,6 +43,22 @@ class RetainedLimitsTest {
     assertThat(storedCount).as("values within a quota of 4 MiB").isBetween(38, 42);
     assertThat(cluster.fetchStatus("site1-1").at("/retained/quotaBytes").asLong())
         .isEqualTo(4 << 20);
+  }
+
+  @Test
+  void fullStateAcceptsAResend() throws Exception {
+    harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
+    OutboxFiles.sendAndForgetOutcomes(
+        harness.createClientOptions("site1-1"),
+        directory.resolve("desk"),
+        createValue("plan", 200_000),
+        OutgoingMessage.createDeletion("plan"));
+    fillState();
+
+    assertThat(
+            OutboxFiles.drainOutbox(
+                harness.createClientOptions("site1-1"), directory.resolve("desk")))
+        .hasSize(2);
   }
 
   @Test
@@ -102,7 +117,7 @@ class RetainedLimitsTest {
         ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "1GiB", "maxPayload", "8MiB")));
     MeridelClient reader = connectClient();
     // An outbox learns the limits, and each clone of it enqueues a value that replaces no other.
-    drainOutbox("empty", null);
+    drainOutbox("empty");
     for (int index = 0; index < 6; index++) {
       Files.copy(directory.resolve("empty"), directory.resolve("clone" + index));
       drainOutbox("clone" + index, createValue("large", 7 << 20));
@@ -121,16 +136,9 @@ class RetainedLimitsTest {
     }
   }
 
-  private void drainOutbox(String file, OutgoingMessage message) throws Exception {
-    try (FileOutbox outbox = FileOutbox.open(directory.resolve(file))) {
-      if (message != null) {
-        outbox.enqueue(message);
-      }
-      try (MeridelClient client =
-          MeridelClient.connect(harness.createClientOptions("site1-1").setOutbox(outbox))) {
-        assertThat(client.awaitOutcomes(ProcessCluster.TIMEOUT)).isTrue();
-      }
-    }
+  private void drainOutbox(String file, OutgoingMessage... messages) {
+    OutboxFiles.drainOutbox(
+        harness.createClientOptions("site1-1"), directory.resolve(file), messages);
   }
 
   private MeridelClient connectClient() {

@@ -5,12 +5,14 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.MeridelClient;
+import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.Polling;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
+import io.meridel.wire.message.MessageId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,10 +141,17 @@ class RetentionTest {
   }
 
   @Test
-  void trimmedServerKeepsCursorsThroughRestarts() throws IOException {
+  void trimmedServerKeepsCursorsAndIdsThroughRestarts(@TempDir Path directory) throws IOException {
     LocalCluster cluster = startCluster(1, 2);
     MeridelClient app = harness.connectClient(harness.createClientOptions("site1-1"));
-    assertThat(app.publish("first", new byte[1]).join()).isInstanceOf(PublishOutcome.Stored.class);
+    Path outbox = directory.resolve("outbox");
+    MessageId firstId =
+        OutboxFiles.sendAndForgetOutcomes(
+                harness.createClientOptions("site1-1"),
+                outbox,
+                OutgoingMessage.of("first", new byte[1]))
+            .getFirst()
+            .getId();
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 2048);
     load.publishBytes(2 * BUDGET_BYTES);
     PublishOutcome.Stored last = (PublishOutcome.Stored) app.publish("last", new byte[1]).join();
@@ -157,6 +167,9 @@ class RetentionTest {
     restarted.subscribe(
         new SubscriptionOptions().startAfter(last.getToken()),
         message -> subjects.add(message.getSubject()));
+    assertThat(OutboxFiles.drainOutbox(harness.createClientOptions("site1-2"), outbox))
+        .extracting(PublishOutcome.Stored::getId)
+        .containsExactly(firstId);
     assertThat(restarted.publish("new", new byte[1]).join())
         .isInstanceOf(PublishOutcome.Stored.class);
     waitUntil("the new message arrives", () -> subjects.contains("new"));
