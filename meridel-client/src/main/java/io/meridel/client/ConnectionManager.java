@@ -65,6 +65,12 @@ final class ConnectionManager {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
   private volatile ServerFrame.@Nullable Welcome welcome;
+
+  /**
+   * Whether {@link #start} has returned without a connection, so that only the log shows errors.
+   */
+  private volatile boolean returnedOffline;
+
   private @Nullable Connection connection;
   private boolean established;
   private long connectedNanos;
@@ -97,7 +103,15 @@ final class ConnectionManager {
   void start() {
     addresses.stream().skip(1).forEach(ServerAddress::startRenewal);
     options.threadFactory.newThread(this::runConnections).start();
-    awaitFirstWelcome();
+    try {
+      awaitFirstWelcome();
+    } catch (MeridelException e) {
+      if (options.outbox == null || e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      returnedOffline = true;
+      LOGGER.log(System.Logger.Level.WARNING, "{0}; messages wait in the outbox", e.getMessage());
+    }
   }
 
   private ServerFrame.Welcome awaitFirstWelcome() {
@@ -296,7 +310,8 @@ final class ConnectionManager {
         firstWelcome.completeExceptionally(new MeridelException(code, server + ": " + reason, e));
       }
       boolean repeated = reason.equals(lastErrors.put(server, reason));
-      boolean needsOperator = code != ErrorCode.UNAVAILABLE && welcome != null && !repeated;
+      boolean needsOperator =
+          code != ErrorCode.UNAVAILABLE && (welcome != null || returnedOffline) && !repeated;
       LOGGER.log(
           needsOperator ? System.Logger.Level.WARNING : System.Logger.Level.DEBUG,
           "connection to {0} ended: {1}",

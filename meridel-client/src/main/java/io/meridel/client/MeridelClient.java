@@ -7,7 +7,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
-import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
@@ -87,10 +86,8 @@ public final class MeridelClient implements AutoCloseable {
     try {
       client.connections.start();
     } catch (MeridelException e) {
-      if (options.outbox == null || e.getCode() != ErrorCode.UNAVAILABLE) {
-        client.close(Duration.ZERO);
-        throw e;
-      }
+      client.close(Duration.ZERO);
+      throw e;
     }
     return client;
   }

@@ -10,6 +10,8 @@ public enum PublisherKind {
   MQTT3,
   /** A Java client that lists all servers, also subscribes, and passes tokens. */
   FAILOVER,
+  /** A Java app with an outbox, which closes abruptly and continues at a random server. */
+  ROAMING,
   /** An MQTT 5 client that closes abruptly and resends its outbox at a random server. */
   MQTT5,
   /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */

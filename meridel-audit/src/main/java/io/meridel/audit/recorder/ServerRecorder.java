@@ -72,6 +72,7 @@ final class ServerRecorder {
               new NativePublisher(
                   recording, PublisherKind.FAILOVER, failoverClient, failover.log, pinned),
               new Mqtt3Publisher(recording, pinned.log),
+              new RoamingPublisher(recording, pinned),
               new Mqtt5Publisher(recording, pinned),
               new MovingSessionPublisher(recording),
               new CrowdPublisher(recording, sampler, load.heldProducerCount),

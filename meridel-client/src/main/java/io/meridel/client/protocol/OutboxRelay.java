@@ -255,9 +255,14 @@ public final class OutboxRelay {
     // With an earlier run in flight, the retry reports the refusal again.
     if (retry != ProducerState.Retry.AFTER_DELAY
         || refused.reason() == RefusalReason.CATCHING_UP
-        || producerState.getInFlightRunCount() > 0
-        || !listener.onRefused(window.getOldestRow(), refused.firstSequence(), refused.reason())) {
+        || producerState.getInFlightRunCount() > 0) {
       return retry;
+    }
+    if (!listener.onRefused(window.getOldestRow(), refused.firstSequence(), refused.reason())) {
+      // Every server would refuse this content, and a move interrupts the client's subscriptions.
+      return ProducerState.MESSAGE_REASONS.contains(refused.reason())
+          ? ProducerState.Retry.AT_SAME_SERVER
+          : retry;
     }
     discard = new Discard(window.getOldestRow(), refused.reason());
     window.dropRuns();

@@ -58,7 +58,7 @@ public final class ProducerState<T> {
           RefusalReason.NO_SECOND_SERVER);
 
   /** Reasons that may concern one message of a run. */
-  private static final Set<RefusalReason> MESSAGE_REASONS =
+  static final Set<RefusalReason> MESSAGE_REASONS =
       EnumSet.of(
           RefusalReason.RETAINED_QUOTA,
           RefusalReason.NOT_AUTHORIZED,

@@ -39,6 +39,7 @@ final class OutboxWorkload {
   private double refusalProbability;
   private double lossProbability;
   private int processCount;
+  private long pauseEndMicros;
 
   OutboxWorkload(Simulation simulation) {
     this.simulation = simulation;
@@ -75,11 +76,16 @@ final class OutboxWorkload {
     lossProbability = 0;
     List<SimulatedOutboxStore> stores = apps.stream().map(app -> app.store).toList();
     stores.forEach(store -> store.setErrorProbability(0));
-    simulation.runFor(SECOND);
+    // A paused process still has published messages that no store has.
+    simulation.runFor(SECOND + Math.max(0, pauseEndMicros - simulation.getNowMicros()));
     simulation.waitUntil(
         "the outboxes are empty while two servers are absent",
         60 * SECOND,
-        () -> stores.stream().allMatch(SimulatedOutboxStore::isDrained));
+        () ->
+            stores.stream().allMatch(SimulatedOutboxStore::isDrained)
+                && apps.stream()
+                    .flatMap(app -> app.relays.stream())
+                    .allMatch(SimulatedRelay::isDrained));
     absences.forEach(Runnable::run);
     checkConvergence(stores);
   }
@@ -171,9 +177,7 @@ final class OutboxWorkload {
       repeat(Settings.choose(random, 40, 120, 300) * MILLISECOND, this::sendMessages);
       repeatInSomeRuns("crashes", this::crashProcess);
       repeatInSomeRuns("moves", () -> environment.drawElement(relays).moveTo(drawServer()));
-      repeatInSomeRuns(
-          "pauses",
-          () -> environment.drawElement(relays).pause(environment.drawBetween(0, 4 * SECOND)));
+      repeatInSomeRuns("pauses", this::pauseProcess);
       if (random.nextInt(3) == 0) {
         repeat(3 * SECOND, this::scheduleRestore);
       }
@@ -192,6 +196,13 @@ final class OutboxWorkload {
 
     private SimulatedRelay startProcess() {
       return new SimulatedRelay(OutboxWorkload.this, store, drawServer(), "relay" + processCount++);
+    }
+
+    private void pauseProcess() {
+      SimulatedRelay relay = environment.drawElement(relays);
+      long durationMicros = environment.drawBetween(0, 4 * SECOND);
+      relay.pause(durationMicros);
+      pauseEndMicros = Math.max(pauseEndMicros, simulation.getNowMicros() + durationMicros);
     }
 
     private void crashProcess() {

@@ -89,6 +89,10 @@ final class SimulatedRelay {
     runTasks();
   }
 
+  boolean isDrained() {
+    return relay.isDrained(true);
+  }
+
   void onEnqueued() {
     relay.onEnqueued();
   }
@@ -292,7 +296,7 @@ final class SimulatedRelay {
   private void onRefused(ServerFrame.Refused refused) {
     trace(() -> "gets " + refused + " from " + server);
     environment.counters().increment("outbox refusals " + refused.reason().getCode());
-    if (relay.onRefused(refused) == ProducerState.Retry.AFTER_DELAY) {
+    if (relay.onRefused(refused) != ProducerState.Retry.AFTER_SPLIT) {
       retryMicros = environment.getNowMicros() + RETRY_DELAY_MICROS;
     }
   }
