@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -301,7 +302,9 @@ final class FileOutboxStore implements OutboxStore, Closeable {
     OutboxFile replaced = file;
     file = target;
     locations = newLocations;
-    try (replaced) {
+    // The last close of a large file frees its blocks, which would stall the relay.
+    var unused = CompletableFuture.runAsync(replaced::closeQuietly);
+    try {
       syncDirectory();
     } catch (IOException e) {
       // After a power loss the name could lead to the old file, which gets no further record.

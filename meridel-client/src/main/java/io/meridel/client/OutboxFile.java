@@ -131,6 +131,16 @@ final class OutboxFile implements Closeable {
     file.close();
   }
 
+  /** Closes a file whose content is no longer needed. */
+  void closeQuietly() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      System.getLogger(FileOutbox.class.getName())
+          .log(System.Logger.Level.DEBUG, "close failed", e);
+    }
+  }
+
   private long readSyncedLength(long fileLength) throws IOException {
     byte[] header = readBytes(0, (int) Math.min(HEADER_BYTES, fileLength));
     if (!Arrays.equals(Arrays.copyOf(header, MAGIC.length), MAGIC)) {

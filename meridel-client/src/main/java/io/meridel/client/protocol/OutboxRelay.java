@@ -287,9 +287,9 @@ public final class OutboxRelay {
       Task task =
           switch (taskTurn) {
             case 0 -> isSnapshotDue() ? createSnapshotTask() : null;
-            case 1 -> pollAppendTask();
-            case 2 -> pollWriteTask();
-            case 3 -> pollReadTask();
+            case 1 -> pollWriteTask();
+            case 3 -> pollAppendTask();
+            case 2 -> pollReadTask();
             default -> isContextDue(nowMillis) ? createContextTask() : null;
           };
       if (task != null) {
@@ -400,7 +400,8 @@ public final class OutboxRelay {
   /** Only the relay that sends an entry can report its outcome, so it first writes its version. */
   private @Nullable Task pollAppendTask() {
     List<OutboxEntry> entries = ownsVersion ? submissions.listReleasedEntries() : List.of();
-    if (entries.isEmpty()) {
+    if (entries.isEmpty()
+        || (canAssignSubmissions() && !submissions.listAnsweredEntries().isEmpty())) {
       return null;
     }
     return createTask(
@@ -436,7 +437,7 @@ public final class OutboxRelay {
     List<Row> newRows = List.of();
     if (!stopping && discard == null && (ownsProducer || next.assignments().isEmpty())) {
       long position = Math.max(dependencies.getPosition(), next.getAssignedPosition());
-      if (position == lastPosition) {
+      if (canAssignSubmissions()) {
         newRows = Row.createRows(position, submissions.listAnsweredEntries());
         position += newRows.stream().mapToLong(row -> row.entry().count()).sum();
       }
@@ -449,6 +450,13 @@ public final class OutboxRelay {
     return next.equals(state) && (ownsVersion || submissions.listReleasedEntries().isEmpty())
         ? null
         : createWriteTask(new Write(random.nextLong(), next, discard != null), newRows);
+  }
+
+  private boolean canAssignSubmissions() {
+    return !stopping
+        && discard == null
+        && (ownsProducer || state.getAssignedPosition() == window.getConfirmed().position())
+        && Math.max(dependencies.getPosition(), state.getAssignedPosition()) == lastPosition;
   }
 
   private OutboxState skipMessage(long position) {

@@ -2,6 +2,7 @@ package io.meridel.client.protocol;
 
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * without an outbox, a retained one replaces the values in that frontier.
  */
 final class OutboxSubmissions {
+  /** A short write lets its runs reach the server while the next one proceeds. */
+  private static final int MAX_WRITE_BYTES = 4 << 20;
+
   private final Deque<Submission> submissions = new ArrayDeque<>();
 
   private static final class Submission {
@@ -89,6 +93,15 @@ final class OutboxSubmissions {
   }
 
   private List<OutboxEntry> listPrefix(Predicate<Submission> condition) {
-    return submissions.stream().takeWhile(condition).map(submission -> submission.entry).toList();
+    List<OutboxEntry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (Submission submission : submissions) {
+      if (byteCount >= MAX_WRITE_BYTES || !condition.test(submission)) {
+        break;
+      }
+      entries.add(submission.entry);
+      byteCount += submission.entry.block().size();
+    }
+    return entries;
   }
 }
