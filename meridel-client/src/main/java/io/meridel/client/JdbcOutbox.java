@@ -63,8 +63,9 @@ public final class JdbcOutbox extends Outbox {
   }
 
   private long insertMessage(Connection connection, OutgoingMessage message) throws SQLException {
-    long lastPosition = store.lockCounter(connection);
-    OutboxContext context = store.readContext(connection);
+    JdbcOutboxStore.LockedCounter counter = store.lockCounter(connection);
+    long lastPosition = counter.lastPosition();
+    OutboxContext context = counter.context();
     CheckedEntry checked = createEntry(message, context);
     if (checked.clusterId() != context.clusterId()) {
       store.updateContext(connection, checked.createClusterUpdate());

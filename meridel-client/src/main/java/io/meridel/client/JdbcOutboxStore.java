@@ -108,7 +108,7 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
   public long appendEntries(List<OutboxEntry> entries) throws IOException {
     return runWrite(
         connection -> {
-          long lastPosition = lockCounter(connection);
+          long lastPosition = lockCounter(connection).lastPosition();
           insertRows(connection, Row.createRows(lastPosition, entries));
           return lastPosition + 1;
         });
@@ -129,10 +129,20 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     }
   }
 
-  /** Returns the last position, which no other transaction can change until this one ends. */
-  long lockCounter(Connection connection) throws SQLException {
-    executeUpdate(connection, "UPDATE $_counter SET last_position = last_position");
-    return readCounter(connection);
+  /**
+   * The last position, which no other transaction can change until this one ends, and the context.
+   */
+  record LockedCounter(long lastPosition, OutboxContext context) {}
+
+  LockedCounter lockCounter(Connection connection) throws SQLException {
+    try (PreparedStatement statement =
+            prepareStatement(
+                connection,
+                "UPDATE $_counter SET last_position = last_position WHERE id = 1"
+                    + " RETURNING last_position, (SELECT body FROM $_state WHERE id = 'context')");
+        ResultSet result = queryOneRow(statement)) {
+      return new LockedCounter(result.getLong(1), decodeContext(result.getBytes(2)));
+    }
   }
 
   private long readCounter(Connection connection) throws SQLException {
@@ -150,7 +160,7 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
       executeUpdate(connection, "INSERT INTO $_entries VALUES (?, ?)", row.getLastPosition(), body);
     }
     long lastPosition = rows.get(rows.size() - 1).getLastPosition();
-    executeUpdate(connection, "UPDATE $_counter SET last_position = ?", lastPosition);
+    executeUpdate(connection, "UPDATE $_counter SET last_position = ? WHERE id = 1", lastPosition);
   }
 
   @Override
@@ -161,7 +171,7 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
           String lockState =
               "UPDATE $_state SET version = version WHERE id = 'relay' AND version = ?";
           // An app's transaction may hold the counter for long, so the state is locked second.
-          long lockedPosition = newRows.isEmpty() ? 0 : lockCounter(connection);
+          long lockedPosition = newRows.isEmpty() ? 0 : lockCounter(connection).lastPosition();
           if (executeUpdate(connection, lockState, expectedVersion) == 0
               || !OutboxStore.canApply(
                   newRows.isEmpty() ? readCounter(connection) : lockedPosition, state, newRows)) {
@@ -260,7 +270,7 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     return context;
   }
 
-  OutboxContext readContext(Connection connection) throws SQLException {
+  private OutboxContext readContext(Connection connection) throws SQLException {
     try (PreparedStatement statement =
             prepareStatement(connection, "SELECT body FROM $_state WHERE id = 'context'");
         ResultSet result = queryOneRow(statement)) {

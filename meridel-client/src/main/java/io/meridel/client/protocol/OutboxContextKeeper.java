@@ -78,10 +78,6 @@ final class OutboxContextKeeper {
     clusterId = clusterId == Ids.NONE ? result.clusterId() : clusterId;
   }
 
-  boolean isOtherCluster(OutboxContext other) {
-    return clusterId != Ids.NONE && other.clusterId() != Ids.NONE && other.clusterId() != clusterId;
-  }
-
   private void includeFrontier(Frontier added) {
     context.include(added);
     savedFrontier = savedFrontier.join(added);

@@ -5,7 +5,6 @@ import io.meridel.client.protocol.OutboxStore.Row;
 import io.meridel.client.protocol.OutboxStore.Snapshot;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ServerFrame;
@@ -305,42 +304,19 @@ public final class OutboxRelay {
 
   private Task createSnapshotTask() {
     long requestCount = snapshotRequestCount;
+    long clusterId = getContext().clusterId();
     return createTask(
-        OutboxStore::readSnapshot,
+        store -> {
+          Snapshot snapshot = store.readSnapshot();
+          snapshot.state().checkUser(user);
+          snapshot.context().requireCluster(clusterId);
+          return snapshot;
+        },
         snapshot -> {
-          if (checkSnapshot(snapshot)) {
-            servedRequestCount = requestCount;
-            applySnapshot(snapshot);
-          }
+          servedRequestCount = requestCount;
+          applySnapshot(snapshot);
         },
         error -> failTask(0, error));
-  }
-
-  private boolean checkSnapshot(Snapshot snapshot) {
-    String storedUser = snapshot.state().producer().user();
-    if (!snapshot.state().assignments().isEmpty() && !storedUser.equals(user)) {
-      // Servers bind an id to its user, so these resends would not count as duplicates.
-      failTask(
-          0,
-          new IOException(
-              "the outbox has unconfirmed messages of user '%s'; connect as that user, not as '%s', until they are stored"
-                  .formatted(storedUser, user)));
-      return false;
-    }
-    return checkCluster(snapshot.context());
-  }
-
-  private boolean checkCluster(OutboxContext stored) {
-    if (contextKeeper.isOtherCluster(stored)) {
-      failTask(
-          0,
-          new IOException(
-              "the outbox belongs to cluster %s, and the client to cluster %s"
-                  .formatted(
-                      Ids.format(stored.clusterId()), Ids.format(getContext().clusterId()))));
-      return false;
-    }
-    return true;
   }
 
   private void applySnapshot(Snapshot snapshot) {
@@ -554,14 +530,11 @@ public final class OutboxRelay {
 
   private Task createContextTask() {
     OutboxContextKeeper.Update update = contextKeeper.createUpdate();
+    long clusterId = getContext().clusterId();
     contextDueMillis = nowMillis + CONTEXT_INTERVAL_MILLIS;
     return createTask(
-        store -> store.updateContext(update.operator()),
-        result -> {
-          if (checkCluster(result)) {
-            contextKeeper.onSaved(update, result);
-          }
-        },
+        store -> store.updateContext(update.operator()).requireCluster(clusterId),
+        result -> contextKeeper.onSaved(update, result),
         error -> failTask(0, error));
   }
 

@@ -2,6 +2,7 @@ package io.meridel.client.protocol;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,6 +49,15 @@ public record OutboxState(Progress progress, Producer producer, List<Assignment>
     return assignments.isEmpty()
         ? progress.position
         : assignments.get(assignments.size() - 1).lastPosition;
+  }
+
+  /** Servers bind an id to its user, so another user's resends would not count as duplicates. */
+  void checkUser(String user) throws IOException {
+    if (!assignments.isEmpty() && !producer.user.equals(user)) {
+      throw new IOException(
+          "the outbox has unconfirmed messages of user '%s'; connect as that user, not as '%s', until they are stored"
+              .formatted(producer.user, user));
+    }
   }
 
   Frontier getDependency(long position) {
