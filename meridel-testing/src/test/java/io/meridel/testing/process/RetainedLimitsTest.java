@@ -2,6 +2,7 @@ package io.meridel.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
@@ -76,7 +77,7 @@ class RetainedLimitsTest {
   void fullStateRefusesAValueThatDoesNotReplaceThePresentOne() throws Exception {
     harness.start(ClusterSpec.create(1, 2).withSettings(Map.of("logBudget", "64MiB")));
     publishAll(List.of(createValue("first", 1)));
-    drainOutbox("stale", null);
+    drainOutbox("stale");
     fillState();
 
     try (FileOutbox outbox = FileOutbox.open(directory.resolve("stale"))) {
