@@ -1,0 +1,58 @@
+# The client's outbox
+
+## Problem
+
+A named producer let one (name, number) have two contents, and let an app resume without its past. Servers reconstructed both from a digest of every message and from
+answers of all servers. That failed at scale, and put releases before their holds. Only the client knows these facts, so it now stores them.
+[docs/outbox.md](../docs/outbox.md) is the manual; `OutboxRelay` states the invariants.
+
+## Design
+
+| Decision | Why | Rejected |
+|---|---|---|
+| Entries are immutable rows at consecutive positions. One state record has the progress, one producer id, and up to four ranges with their dependencies. | One small write assigns any number of rows, so a backlog gets one id. | An id and a token in each row: a write for each message |
+| The state's version is a random number, and every write is conditional on it. | It fences two relays, and also shows a restore under a running relay. | An epoch counter, which repeats after a restore. A lease with heartbeats, which writes while idle. |
+| Rows are read after their assignment, and the version is checked after the read. | A restore gives the same positions to other messages. | |
+| The relay asks `GetCurrentFrontier` and stores the answer. | Servers of 0.3.0 have it, with the site barrier. | The session's query, whose incomplete answer needs state that no outbox stores |
+| A change of id reconnects the client to the same server. | The id is in the hello. It happens after a restart with pending messages, a discard or a failed write. | A second connection: two for each app, and "its server" would be two servers |
+| `enqueue` replaces only its context. `publish` also replaces the server's answer, if that comes in time. | With the context alone, adding `setOutbox` or `--outbox` would silently turn a deletion into nothing. | One rule for both |
+| The file's header has the synced length, written after each sync. | It tells damage from a torn tail with no second sync. | Treating any invalid tail as torn, which loses entries silently |
+| A message leaves the outbox after its callback and `flushOutcomes`. | After a kill, every stored line of the command is in the output of one of two runs. | |
+
+## Rate
+
+One client and two servers shared three cores, on a machine with other load. Each figure is the rate with a `FileOutbox` as a share of the rate without, from
+alternating runs of 3 s after a warm-up. Without an outbox the rates were 70,000 to 280,000 messages a second of 2 KiB, and 1.4 to 3.7 million of 100 bytes.
+
+| Version | 2 KiB | 100 bytes |
+|---|---|---|
+| Append, query, assign, read back; an entry id on every message. tmpfs. | 47, 63% | 32, 37% |
+| One write for the entries and their ids, sent from memory; no entry id on those. tmpfs. | 66, 67, 76% | 67, 70, 78% |
+| The same with a buffer of 16 MiB in place of 64 (rejected: the query waits behind a full window) | 63, 72, 72% | 53, 54, 55% |
+| The 64 MiB version with less compaction, outbox on disk | 55, 63, 68% | 60, 66, 81% |
+| Writes of at most 4 MiB, the old file closed on another thread. tmpfs. | 77, 79, 100, 136% | 62, 67, 75, 76% |
+| The same, outbox on disk | 64, 65, 69% | 46, 62, 81% |
+
+The second row changed three things at once, and their shares were not measured. The last two changes are within the noise on disk.
+`meridel publish --jsonl`, outbox on disk, reached 69, 90 and 91% at 2 KiB, and 91, 106 and 110% at 100 bytes. The client's added CPU time is about 3.5 µs for
+2 KiB. A backlog of 100,000 rows drained at 55,000 a second from SQLite and 88,000 from PostgreSQL. `bin/fault-runs outbox` repeats the comparison of rates.
+
+## Evidence
+
+`bin/simulate --outbox` runs the production relay. Each of eight deliberate faults failed a seed: continuing a stored id, omitting the last outcome, the
+replaced token, the dependency, the version check after a read, the write's condition or the entry id, and taking a fresh id before the old one's outcomes.
+The missing dependency needed 152 seeds, and the others at most 8.
+
+The simulator found one real fault, in the single write: rows that were adopted between a discard and its new id went out under number 1 of the old id.
+`OutboxWindow` now takes no row in that state, and checks every row's number. Four further failures were the harness's: a paused relay resumed during the final checks.
+
+SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
+
+## Open
+
+- The library's rate with an outbox on disk was about 65% on shared cores, below the aim of 70%, and is unmeasured on separate ones. The file only appends, so each page is
+  allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
+- A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
+- After a restart between two retained entries, the second replaces the whole past of the first. Replacing only the outbox's own values needs the ids of earlier producers in the run's context.
+- A damaged entry stops its outbox, and no tool lists or salvages the others.
+- `publish` holds a callback for each pending message, which limits an outage to about 700,000 of them.
