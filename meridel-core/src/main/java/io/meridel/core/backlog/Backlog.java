@@ -7,7 +7,6 @@ import io.meridel.core.runtime.SyncDelay;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
-import io.meridel.wire.Ids;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.Collection;
 
@@ -56,7 +55,6 @@ public final class Backlog {
   /** Returns whether {@code stream} lacks so much that it need not ask a parent what is backlog. */
   public boolean isFarBehind(StreamState stream) {
     return stream.getKnown() - stream.getReceived() > HolderDirectory.BLOCK_MESSAGES
-        && stream.getSequencer() != Ids.NONE
         && !view.contains(stream.getSequencer());
   }
 

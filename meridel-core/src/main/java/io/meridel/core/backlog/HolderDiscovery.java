@@ -84,6 +84,7 @@ final class HolderDiscovery {
     RangeFrame local =
         new RangeFrame.HolderQuery(stream.getId(), extent, List.of(), false, List.of());
     links.getLiveSitePeers().forEach(peer -> peer.send(local));
+    boolean toAllSites = allSites || stream.getSite().isEmpty();
     List<String> askedSites = new ArrayList<>();
     if (allSites) {
       askedSites.add(context.getSelf().site());
@@ -92,7 +93,7 @@ final class HolderDiscovery {
     RangeFrame remote =
         new RangeFrame.HolderQuery(stream.getId(), extent, List.of(), true, askedSites);
     for (Peer link : links.getSiteLinks()) {
-      if (allSites || link.getInfo().site().equals(stream.getSite())) {
+      if (toAllSites || link.getInfo().site().equals(stream.getSite())) {
         link.send(remote);
       }
     }

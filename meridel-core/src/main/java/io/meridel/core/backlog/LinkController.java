@@ -38,6 +38,10 @@ final class LinkController {
   private final long feedbackDelay;
   private double windowBytes = INITIAL_BYTES;
   private double peakBytes = INITIAL_BYTES;
+
+  /** Until the first full queue, a delay below the target does not end the fast growth. */
+  private boolean slowStart = true;
+
   private long limitedAt;
   private long congestedAt;
 
@@ -79,6 +83,10 @@ final class LinkController {
     }
     if (delay < TARGET_DELAY && (delay < BUSY_DELAY || windowBytes < peakBytes / 4)) {
       change += RECOVERY_GAIN;
+    }
+    slowStart &= delay <= TARGET_DELAY + BUSY_DELAY;
+    if (slowStart) {
+      change = Math.max(change, 1 - (double) delay / TARGET_DELAY);
     }
     if (latency > 2 * (roundTrip + measuredDelay) + MAX_EXCESS_LATENCY) {
       // The answers wait somewhere, and a larger window would only lengthen that queue.

@@ -193,7 +193,9 @@ final class StreamBacklog {
       return false;
     }
     if (allowedBytes <= 0 || sequence >= next + countMessages(allowedBytes)) {
-      locate(sequence);
+      if (sequence == next) {
+        locate(sequence);
+      }
       return false;
     }
     List<Holder> candidates = locate(sequence);

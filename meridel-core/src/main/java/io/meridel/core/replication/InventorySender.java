@@ -284,7 +284,10 @@ final class InventorySender {
   private void onStreamChanged(StreamState stream) {
     Change change = changesByStream.get(stream.getId());
     if (change == null) {
-      if (stream.getReceived() > stream.getDelivered()) {
+      // After a restart, the unstable streams are delivered and have no change.
+      if (stream.getReceived() > stream.getDelivered()
+          || (stream.getReceived() > stream.getStable()
+              && changesByStream.size() < MAX_IDLE_DELIVERED_STREAMS)) {
         assignVersion(stream);
       }
     } else if (stream.getKnown() <= stream.getStable()) {
