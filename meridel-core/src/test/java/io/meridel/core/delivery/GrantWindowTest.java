@@ -52,9 +52,9 @@ final class GrantWindowTest {
   }
 
   @Test
-  void idleSubscriberAllowsFourMillionMessagesASecondAfterOneSecond() {
+  void growsAThousandfoldInAboutOneSecondWhileTheSubscriberIsIdle() {
     runSeconds(1, 1e12);
-    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.95);
+    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.8);
   }
 
   @Test

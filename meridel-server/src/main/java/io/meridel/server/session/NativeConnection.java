@@ -266,6 +266,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
           "publish session " + number + " is below the previous " + sessionNumber);
     }
     if (publishSession == null || number > sessionNumber) {
+      session.requests.enableMoveAdvice();
       closePublishSession();
       client.recordRequest();
       sessionNumber = number;

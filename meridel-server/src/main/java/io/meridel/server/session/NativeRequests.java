@@ -65,8 +65,7 @@ final class NativeRequests {
   /** The frame that is being handled, whose size a request is charged by. */
   private ClientFrame currentFrame = NO_FRAME;
 
-  private long adviceCount;
-  private boolean operator;
+  private boolean movable;
 
   NativeRequests(
       SessionServices services,
@@ -93,20 +92,24 @@ final class NativeRequests {
             output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
     this.permissions = permissions;
     this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
-    Runnable stopAdvice =
-        services.moveAdvisor.addListener(reason -> executor.execute(() -> adviseMove(reason)));
-    var _ = client.getChannel().closeFuture().addListener(_ -> stopAdvice.run());
   }
 
   /**
-   * A client that does not keep up would only hold back the next server too. A new one first gets
-   * the time to show that it is an operator's, whose requests are meant for this server.
+   * Starts the advice to move, once the connection publishes or subscribes. A stripe must carry
+   * nothing but its batches, and the requests of an operator are meant for this server.
    */
+  void enableMoveAdvice() {
+    if (!movable) {
+      movable = true;
+      Runnable stopAdvice =
+          services.moveAdvisor.addListener(reason -> executor.execute(() -> adviseMove(reason)));
+      var _ = client.getChannel().closeFuture().addListener(_ -> stopAdvice.run());
+    }
+  }
+
+  /** A client that does not keep up would only hold back the next server too. */
   private void adviseMove(String reason) {
-    if (++adviceCount > 1
-        && !operator
-        && protocolVersion >= 2
-        && !client.isClosing()
+    if (!client.isClosing()
         && subscriptions.values().stream().allMatch(NativeSubscription::isReady)) {
       output.send(new ServerFrame.Waiting(ClientProtocol.MOVE_ADVICE_ID, reason));
     }
@@ -114,7 +117,6 @@ final class NativeRequests {
 
   void handleFrame(ClientFrame frame) {
     currentFrame = frame;
-    operator |= frame instanceof ClientFrame.Admin || frame instanceof ClientFrame.GetStatus;
     dispatchFrame(frame);
     currentFrame = NO_FRAME;
   }
@@ -408,6 +410,7 @@ final class NativeRequests {
             protocolVersion >= 2,
             cause -> failRequest(request.id(), cause));
     subscriptions.put(request.id(), subscription);
+    enableMoveAdvice();
     return subscription;
   }
 

@@ -38,6 +38,24 @@ class NativeProtocolTest {
 
   @RegisterExtension final SessionFixture server = new SessionFixture();
 
+  /** A frame on a stripe would take the position of the next batch. */
+  @Test
+  void onlyAConnectionThatPublishesIsAdvisedToMove() throws IOException {
+    RawClient stripe = RawClient.connect(server, "");
+    RawClient publisher = RawClient.connect(server, "");
+    publisher.send(RawClient.createPublish(1, 1, "track/1", 10));
+    publisher.receive(ServerFrame.Stored.class);
+
+    server.changeNode(node -> node.moveReason = "the server lags");
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(publisher.receive(ServerFrame.Waiting.class))
+          .isEqualTo(new ServerFrame.Waiting(ClientProtocol.MOVE_ADVICE_ID, "the server lags"));
+    }
+    stripe.send(new ClientFrame.Ping());
+    stripe.receive(ServerFrame.Pong.class);
+  }
+
   @Test
   void aSlowUploadGetsNoticesOfProgress() throws IOException, InterruptedException {
     RawClient client = RawClient.connect(server, "");

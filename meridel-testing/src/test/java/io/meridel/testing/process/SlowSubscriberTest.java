@@ -47,7 +47,8 @@ class SlowSubscriberTest {
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     MeridelClient stalled = harness.connectClient(harness.createClientOptions("site1"));
     stalled.subscribe(new SubscriptionOptions(), _ -> resumed.join());
-    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site1"));
+    MeridelClient quietClient = harness.connectClient(harness.createClientOptions("site1"));
+    quietClient.subscribe(new SubscriptionOptions().addFilter("quiet"), _ -> {});
     BulkLoad load = new BulkLoad(harness, List.of("site1-2"), 16 << 10);
     load.addReader("site1", false);
 
@@ -63,7 +64,7 @@ class SlowSubscriberTest {
 
       load.checkHistory();
       assertThat(countDelivered(cluster, "site1-1")).isLessThan(load.getStoredCount());
-      waitUntil("the publisher has moved", () -> !publisher.getServerName().equals("site1-1"));
+      waitUntil("the quiet client has moved", () -> !quietClient.getServerName().equals("site1-1"));
       assertThat(stalled.getServerName()).isEqualTo("site1-1");
     } finally {
       resumed.complete(true);
