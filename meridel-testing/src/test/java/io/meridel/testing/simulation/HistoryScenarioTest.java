@@ -91,6 +91,8 @@ class HistoryScenarioTest {
     Simulation simulation = scenario.simulation;
     List<SimulatedServer> site = simulation.getSite(2);
     SimulatedSubscriber moving = simulation.addSubscriber(site.getFirst(), false);
+    // A merge waits for no single subscriber, so all are slow.
+    scenario.getSubscribers(site).forEach(subscriber -> subscriber.setMessagesPerSecond(250));
     moving.setMessagesPerSecond(300);
     Runnable heal = scenario.isolate(site);
     publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 3, 4 * SECOND);
