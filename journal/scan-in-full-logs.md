@@ -12,6 +12,9 @@ stopped with it. No subscription was named, since the scan had reached its due i
 | A timer that moves the scan to the head | Every idle period would spill what subscribers are about to acknowledge. |
 | **A full log has no trailing distance** | Chosen. The distance is only an optimization, so it yields when its space is needed. |
 
+The first version moved the scan only once the log was full. The trailing part could then start a refusal, which lasts until 4 segments are free. It now moves when that part exceeds the space below the limit.
+The second version also spilled from then on. For an offline app that stored the trailing part twice, in custody and in the files, and 42 of 422 sends were refused that had fitted before. So that part is spilled only in a full log.
+
 While MQTT sessions have pins, the scan still stays 1 s behind, for the records of added filters. A merge through a full log then passes at most the reserve each second.
 
 A log that spill files fill has its scan at the head too, and named nobody. A full log now names the copies with the largest spilled backlog, and asks the other servers for their cursors.

@@ -1,4 +1,4 @@
-# pausefix-4: A resumed server refuses the deletion that would free its full neighbours (open)
+# pausefix-4: A resumed server refuses the deletion that would free its full neighbours
 
 **Found by** an independent tester of the fix of [lastfix-1](lastfix-1-resumed-server-creates-again.md), a model. That fix caused it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Only a server that is full itself is exempt from `PauseCatchUp`. The third delivers at the pace of the full ones, so its barrier does not pass.
 
-**No fix was tried.** Exempting a server with a full member in its view would let it answer from a stale list, as in lastfix-1. That is worse than this refusal, since a full server accepts the request.
+**Fix.** A server that a subscription has filled no longer paces the others, so the third one catches up. Exempting a server with a full member in its view would let it answer from a stale list, as in lastfix-1.
 
-**Test.** `DurableFullSiteScenarioTest.everyServerAcceptsADeletion` is expected to fail. `deletionAtAFullServerEndsTheCatchUp` shows the workaround.
+**Test.** `DurableFullSiteScenarioTest.everyServerAcceptsADeletion` failed before that change. `deletionAtAFullServerEndsTheCatchUp` shows the workaround.

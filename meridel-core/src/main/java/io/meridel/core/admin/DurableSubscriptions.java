@@ -60,7 +60,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -112,7 +111,6 @@ public final class DurableSubscriptions {
       Resumption resumption,
       boolean isFirst,
       boolean hasOwnCursor,
-      AtomicReference<Frontier> bypassedCursor,
       Frontier acknowledgedCursor,
       @Nullable Frontier readCursor) {
     /** {@code readCursor} is where the client reads from, and is null until the confirmation. */
@@ -126,7 +124,6 @@ public final class DurableSubscriptions {
           new Resumption(resumption.identity(), resumption.attachmentNumber(), skipped, false),
           isFirst,
           hasOwnCursor,
-          bypassedCursor,
           acknowledgedCursor,
           cursor);
     }
@@ -240,6 +237,9 @@ public final class DurableSubscriptions {
   private final CopyRescues rescues;
   private final DeletionWaits deletionWaits;
   private final Map<String, Attached> attachmentsByName = new HashMap<>();
+
+  /** See {@link ReaderAttachment#getBypassedCursor}. */
+  private final Set<Attachment> bypassingAttachments = new HashSet<>();
 
   /**
    * The copies with a cursor from another server, for which the journal has no record of their own.
@@ -357,13 +357,7 @@ public final class DurableSubscriptions {
     attachmentsByName.put(
         name,
         new Attached(
-            attachment,
-            next,
-            request.isFirst(),
-            hasCursor,
-            new AtomicReference<>(Frontier.EMPTY),
-            request.getAcknowledgedCursor(),
-            null));
+            attachment, next, request.isFirst(), hasCursor, request.getAcknowledgedCursor(), null));
     Runnable confirm =
         () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
     if (hasCursor
@@ -416,9 +410,9 @@ public final class DurableSubscriptions {
 
           @Override
           public Frontier getBypassedCursor() {
-            return attached == null
-                ? Frontier.EMPTY
-                : Objects.requireNonNull(attached.bypassedCursor().get());
+            return attached != null && bypassingAttachments.contains(attached.attachment())
+                ? Objects.requireNonNullElse(attached.readCursor(), Frontier.EMPTY)
+                : Frontier.EMPTY;
           }
         });
   }
@@ -426,6 +420,7 @@ public final class DurableSubscriptions {
   public void detach(String name, Attachment attachment) {
     if (isAttached(name, attachment)) {
       attachmentsByName.remove(name);
+      bypassingAttachments.remove(attachment);
     }
   }
 
@@ -1195,7 +1190,7 @@ public final class DurableSubscriptions {
       return;
     }
     if (!attached.hasOwnCursor()) {
-      attached.bypassedCursor().set(cursor);
+      bypassingAttachments.add(attached.attachment());
       pins.wakeReaders();
     } else {
       endAttachment(
@@ -1560,6 +1555,7 @@ public final class DurableSubscriptions {
   private void endAttachment(String name, AdminException cause) {
     Attached attached = attachmentsByName.remove(name);
     if (attached != null) {
+      bypassingAttachments.remove(attached.attachment());
       attached.attachment().onEnded(cause);
     }
   }

@@ -88,7 +88,8 @@ public final class DurablePins implements HistoryPins {
     store = new SpillStore(context, journal, locator.streams(), filteredCopies, this::addGap);
     schedule = new ScanSchedule(context, journal, space);
     buffers = new SpillBuffers(context);
-    scanner = new SpillScanner(context, locator, batchSource, space, filteredCopies, store);
+    scanner =
+        new SpillScanner(context, locator, batchSource, space, schedule, filteredCopies, store);
   }
 
   public static String formatPinName(String name) {
@@ -428,7 +429,7 @@ public final class DurablePins implements HistoryPins {
     }
     countSpilledBytes(limitListener);
     schedule.limitPinnedBytes(
-        getFilteredIndex() >= schedule.getDueIndex()
+        getFilteredIndex() >= schedule.getTrailingIndex()
             && getFilteredIndex() < unfilteredCursors.getLowestIndex(),
         filteredCopies.hasSessionPins());
     long endIndex =

@@ -16,6 +16,9 @@ public interface LogSpace {
   /** Returns whether sends are refused, unless the steps of a falling budget may be the cause. */
   boolean isFullAtTargetBudget();
 
+  /** Returns the bytes that can still be pinned below the limit for sends, or a negative number. */
+  long getPinnableBytes();
+
   /** Returns the bytes below the limit for sends, if none were reserved for sessions. */
   long getUnreservedBytes();
 

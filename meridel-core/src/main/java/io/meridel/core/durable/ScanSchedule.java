@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Decides the <em>due index</em>, up to which the {@link SpillScanner} advances. It trails the head
  * so that most messages are acknowledged before the scan reaches them.
  *
- * <p>The trailing part is pinned. A full log has no space for it, and does not grow past it, so
- * there the due index is the head.
+ * <p>The trailing part is pinned. It must cause no refusal, and a full log does not grow past it.
+ * So the due index is the head whenever that part exceeds the space below the limit for sends.
  */
 final class ScanSchedule {
   /** The distance is an eighth of the budget, but stays within the page cache's reach. */
@@ -26,9 +26,10 @@ final class ScanSchedule {
   private final Journal journal;
   private final LogSpace space;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-  private long dueIndex;
+  private long trailingIndex;
+  private long scarceIndex;
 
-  /** Taken when too many bytes were found pinned after {@code dueIndex}. */
+  /** Taken when too many bytes were found pinned after {@code trailingIndex}. */
   private @Nullable Sample excessSample;
 
   ScanSchedule(Context context, Journal journal, LogSpace space) {
@@ -38,11 +39,19 @@ final class ScanSchedule {
   }
 
   long getDueIndex() {
-    return dueIndex;
+    return Math.max(trailingIndex, scarceIndex);
+  }
+
+  /**
+   * Returns the due index without regard to scarce space. Spilling a later match frees nothing
+   * while its batch is in custody, so only a full log does that.
+   */
+  long getTrailingIndex() {
+    return trailingIndex;
   }
 
   void advanceToHead() {
-    dueIndex = journal.getDurableEnd();
+    trailingIndex = journal.getDurableEnd();
   }
 
   /** Returns whether the log has grown enough for a new sample. */
@@ -55,28 +64,33 @@ final class ScanSchedule {
     }
     samples.add(createSample());
     while (position - samples.getFirst().logPosition() > distanceBytes) {
-      dueIndex = Math.max(dueIndex, samples.removeFirst().journalIndex());
+      trailingIndex = Math.max(trailingIndex, samples.removeFirst().journalIndex());
     }
     return true;
   }
 
   /**
-   * Moves the due index to the head if the log is full, or if twice the distance is pinned. The
+   * Moves the due index to the head if space is scarce, or if twice the distance is pinned. The
    * samples measure appends, so they miss held batches, which are delivered long after that, and
    * the unused part of a segment from a larger budget.
    *
-   * @param limitsTrimming whether the scan has reached the due index, and is the lowest pin
-   * @param hasSessionPins whether the delay of {@link #findSessionDueIndex} applies in a full log
+   * @param limitsTrimming whether the scan has reached the trailing index, and is the lowest pin
+   * @param hasSessionPins whether the delay of {@link #findSessionDueIndex} applies then too
    */
   void limitPinnedBytes(boolean limitsTrimming, boolean hasSessionPins) {
-    if (!limitsTrimming || !(space.isFull() || space.getBytesAfterPin() > 2 * getDistanceBytes())) {
+    boolean scarce = space.isFull() || space.getBytesAfterPin() > space.getPinnableBytes();
+    boolean excessive = space.getBytesAfterPin() > 2 * getDistanceBytes();
+    if (limitsTrimming && scarce && !hasSessionPins) {
+      scarceIndex = journal.getDurableEnd();
+    }
+    if (!limitsTrimming || !(excessive || (scarce && hasSessionPins))) {
       excessSample = null;
-    } else if (space.isFull() && !hasSessionPins) {
-      advanceToHead();
     } else if (excessSample == null) {
       excessSample = createSample();
     } else if (hasAged(excessSample)) {
-      dueIndex = Math.max(dueIndex, excessSample.journalIndex());
+      scarceIndex = Math.max(scarceIndex, excessSample.journalIndex());
+      trailingIndex =
+          excessive ? Math.max(trailingIndex, excessSample.journalIndex()) : trailingIndex;
       excessSample = null;
     }
   }
@@ -89,7 +103,7 @@ final class ScanSchedule {
     return samples.stream()
         .filter(this::hasAged)
         .mapToLong(Sample::journalIndex)
-        .reduce(dueIndex, Math::max);
+        .reduce(getDueIndex(), Math::max);
   }
 
   private boolean hasAged(Sample sample) {

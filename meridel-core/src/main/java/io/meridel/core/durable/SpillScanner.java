@@ -44,6 +44,7 @@ final class SpillScanner {
   private final StreamTable streams;
   private final BatchSource batchSource;
   private final LogSpace space;
+  private final ScanSchedule schedule;
   private final SpillFiles files;
   private final FilteredCopies copies;
   private final SpillStore store;
@@ -69,6 +70,7 @@ final class SpillScanner {
       CursorLocator locator,
       BatchSource batchSource,
       LogSpace space,
+      ScanSchedule schedule,
       FilteredCopies copies,
       SpillStore store) {
     this.context = context;
@@ -76,6 +78,7 @@ final class SpillScanner {
     this.streams = locator.streams();
     this.batchSource = batchSource;
     this.space = space;
+    this.schedule = schedule;
     this.files = context.getLog().getSpillFiles();
     this.copies = copies;
     this.store = store;
@@ -148,8 +151,9 @@ final class SpillScanner {
     return (member.getCopy().limitBytes() > 0
             || member.isSessionPin()
             || store.getScanIndex() < forcedIndex
-            || space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
-            || !space.hasFreeSpace())
+            || (space.getPinnedBytes() > context.getLog().getBudgetBytes() / 4
+                && store.getScanIndex() < schedule.getTrailingIndex())
+            || space.isFull())
         && hasSpace();
   }
 

@@ -39,6 +39,11 @@ record BudgetLogSpace(Budget budget, BudgetAdjuster adjuster, SegmentTable segme
   }
 
   @Override
+  public long getPinnableBytes() {
+    return budget.getLimitBytes() - budget.getPinnedBytes();
+  }
+
+  @Override
   public long getUnreservedBytes() {
     return budget.getUnreservedBytes();
   }
