@@ -58,9 +58,12 @@ public final class Budget {
     this.segments = segments;
   }
 
-  /** Returns the bytes that cannot be freed. */
+  /** Returns the bytes that cannot be freed. Queued backlog is held as soon as it is written. */
   public long getPinnedBytes() {
-    return segments.getPinnedBytes() + log.getMetadataBytes() + log.getMergeSpaceBytes();
+    return segments.getPinnedBytes()
+        + log.getQueuedBacklogBytes()
+        + log.getMetadataBytes()
+        + log.getMergeSpaceBytes();
   }
 
   /**
@@ -167,14 +170,12 @@ public final class Budget {
    * much to custody as they take.
    */
   public boolean canHoldBatch() {
-    return !log.isDiskFull() && segments.getBytes(Need.HELD) < getPinnableBytes();
+    return !log.isDiskFull() && getHeldBytes() < getPinnableBytes();
   }
 
   /** Returns the backlog that all streams together may store ahead of its delivery. */
   public long getHeldBacklogLimitBytes() {
-    return Math.max(
-        MIN_BACKLOG_UNITS * getUnitBytes(),
-        (getPinnableBytes() + segments.getBytes(Need.HELD)) / 4);
+    return Math.max(MIN_BACKLOG_UNITS * getUnitBytes(), (getPinnableBytes() + getHeldBytes()) / 4);
   }
 
   /** Returns whether deliverable backlog may stay held until the whole view has it. */
@@ -336,6 +337,10 @@ public final class Budget {
   /** Sends wait only beyond the limit, so that a log that fills does reach it and refuses them. */
   private long getOfferedBytes() {
     return Math.min(getPinnableBytes() + getUnitBytes() / 2, ADMISSION_DIVISOR * getFreeBytes());
+  }
+
+  private long getHeldBytes() {
+    return segments.getBytes(Need.HELD) + log.getQueuedBacklogBytes();
   }
 
   private long getAppendableBytes() {
