@@ -40,7 +40,7 @@ stops has this effect for at most 30 s, in place of 0.5 to 4 s, and only if the 
 An independent reviewer, a model, showed that this reaches other servers too, and that the changed tests hid it. With logs of 2 MiB that turn over in 2 s, a subscriber that
 read nothing had 149 of 720 sends refused, at all five servers, and one read of 5 s delayed messages between two others. 0.2.0 did neither. The stopped server's backlog is custody
 at the others, and fills them. A shorter timeout would reduce the first case and trim more slow readers; it was not tried. These costs are open, with the expected failures
-`subscriberThatHasJustStalledBlocksNoSend`, `slowReadDelaysNoMessageToOtherServers` and `slowSubscriberDelaysNoOtherAtItsServer`.
+`subscriberThatHasJustStalledBlocksNoSend` and `slowReadDelaysNoMessageToOtherServers`. The server's other clients now [move](../nothing-waits-for-the-slowest.md#clients-that-move).
 
 ## Tests
 

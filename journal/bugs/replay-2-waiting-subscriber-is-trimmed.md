@@ -1,4 +1,4 @@
-# replay-2: A merge trims a subscriber that waits for its cursor (open)
+# replay-2: A merge trims a subscriber that waits for its cursor
 
 **Found by** an independent tester of recorded histories, a model.
 
@@ -6,15 +6,16 @@
 
 **Cause.** A subscription starts only when its server has delivered its whole cursor, and protects no history until then. The history has one floor, so the backlog, which the app has read, pushes out the earlier message that it has not.
 
-**Not fixed.** Two fixes were built, and run against the tests below.
+**Failed attempts.**
 
 | Attempt | Result |
 |---|---|
 | The waiting subscription pins the history from its first unread record. | The backlog is pinned too, and the log fills before it reaches the cursor. 60 s after the heal the server had delivered 352 of 441 messages. A stopped server is worse than an announced loss. |
 | The subscription starts at once, and skips what its cursor names. | It repeated a resent message whose first copy the cursor covers, since that copy had not arrived. It also repeated messages of the backlog, which was not traced. |
 
-So the unread messages must be kept until the cursor is delivered, and the backlog must not. That takes a second floor, for journal records and single batches, or spill files for such subscriptions. Neither was built, so this is no proof.
+**Fix.** The unread messages must be kept until the cursor is delivered, and the backlog must not. A waiting subscription now gets a pin like a persistent MQTT session (`WaitingReaders`), whose
+spill files also record the duplicates that the cursor covers. The scan copies no batch that the cursor covers, since live messages alternate with those.
 
-**Cost.** None.
+**Limits.** The files share the sessions' quota and have no views. The pin ends with the connection. In those three cases the subscriber still gets `cursor_trimmed`.
 
-**Test.** `CursorAheadScenarioTest`. `subscriberGetsItsUnreadMessageAfterABacklogAboveTheBudget` is an expected failure, and each attempt fails another assertion.
+**Test.** `CursorAheadScenarioTest`. It has not run on real processes.

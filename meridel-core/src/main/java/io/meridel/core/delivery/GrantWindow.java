@@ -10,7 +10,8 @@ import java.util.ArrayDeque;
 /**
  * Limits the backlog's work that is granted and that the pacing subscribers have not processed.
  * Subscribers that stop therefore stop the grant at once, and a window that is too large causes a
- * bounded lag. It also shrinks while live traffic is congested. See journal/paced-merges.md.
+ * bounded lag. It also shrinks while live traffic is congested. See
+ * journal/nothing-waits-for-the-slowest.md.
  */
 final class GrantWindow {
   private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;

@@ -47,7 +47,9 @@ final class SharedMatcher {
   private static final long MIN_DEFERRED_AGE_MILLIS = 2_000;
 
   private static final long DEFERRED_DELAY_MILLIS = 20;
-  private static final long PROGRESS_STEP_NANOS = Subscriber.PROGRESS_INTERVAL_NANOS / 10;
+  private static final int STEPS_PER_PROGRESS = 10;
+  private static final long PROGRESS_STEP_NANOS =
+      Subscriber.PROGRESS_INTERVAL_NANOS / STEPS_PER_PROGRESS;
 
   /**
    * Bounds the cost of idle feeds: above 1,000 of them, or with large cursors, each gets its
@@ -70,6 +72,7 @@ final class SharedMatcher {
 
     private List<SubjectFilter> filters = List.of();
     private long visitedNanos = System.nanoTime();
+    private long visitedBytes;
 
     Member(Feed feed, Subscription.Position start) {
       this.feed = feed;
@@ -99,6 +102,7 @@ final class SharedMatcher {
   private final DeliveryQueue queue;
   private final SubjectSummaries summaries;
   private final long maxOutputBytes;
+  private final long progressBytes;
   private final BiConsumer<Feed, Frontier> evictionListener;
 
   /** Each {@link Delivery.Opened} in {@code queue} marks where the next of these runs. */
@@ -126,6 +130,8 @@ final class SharedMatcher {
   private Frontier cursor;
 
   private long progressNanos = System.nanoTime();
+  private long scannedBytes;
+  private long progressScannedBytes;
   private long pausedNanos;
   private boolean paused;
   private boolean drainScheduled;
@@ -133,6 +139,8 @@ final class SharedMatcher {
   /**
    * @param maxOutputBytes the bytes in the feeds' queues at which matching pauses, or the maximum
    *     for a reader of live traffic
+   * @param progressBytes the bytes of batches after which a feed gets its progress early, so that a
+   *     merge does not take its cursor out of the history of the other servers
    * @param evictionListener gets a feed that left, and the cursor from which it must resume
    */
   SharedMatcher(
@@ -141,6 +149,7 @@ final class SharedMatcher {
       Quota inputBytes,
       SubjectSummaries summaries,
       long maxOutputBytes,
+      long progressBytes,
       Frontier cursor,
       BiConsumer<Feed, Frontier> evictionListener) {
     this.executor = executor;
@@ -153,6 +162,7 @@ final class SharedMatcher {
             this::drainQueue);
     this.summaries = summaries;
     this.maxOutputBytes = maxOutputBytes;
+    this.progressBytes = progressBytes;
     this.cursor = cursor;
     this.evictionListener = evictionListener;
   }
@@ -277,6 +287,7 @@ final class SharedMatcher {
       case Delivery.Opened _ -> commands.remove().run();
       case Delivery.Progress skipped -> cursor = skipped.cursor();
       case Delivery.WholeBatch batch -> {
+        scannedBytes += batch.computeBytes();
         try {
           scanBatch(batch);
         } catch (MalformedDataException e) {
@@ -394,16 +405,19 @@ final class SharedMatcher {
 
   private void reportProgress() {
     long nowNanos = System.nanoTime();
-    if (nowNanos - progressNanos < PROGRESS_STEP_NANOS) {
+    if (nowNanos - progressNanos < PROGRESS_STEP_NANOS
+        && scannedBytes - progressScannedBytes < progressBytes / STEPS_PER_PROGRESS) {
       return;
     }
     progressNanos = nowNanos;
+    progressScannedBytes = scannedBytes;
     int costPerMember = 1 + cursor.size() / CURSOR_ENTRIES_PER_PROGRESS_COST;
     for (int cost = 0;
         cost < MAX_PROGRESS_COST_PER_STEP && !members.isEmpty();
         cost += costPerMember) {
       Member member = members.getFirst();
-      if (nowNanos - member.visitedNanos < Subscriber.PROGRESS_INTERVAL_NANOS) {
+      if (nowNanos - member.visitedNanos < Subscriber.PROGRESS_INTERVAL_NANOS
+          && scannedBytes - member.visitedBytes < progressBytes) {
         return;
       }
       Frontier ownCursor = member.computeCursor(cursor);
@@ -428,6 +442,7 @@ final class SharedMatcher {
 
   private void markVisited(Member member, long nowNanos) {
     member.visitedNanos = nowNanos;
+    member.visitedBytes = scannedBytes;
     members.addLast(member);
   }
 

@@ -34,6 +34,7 @@ final class SharedReader implements EventReader.Selector {
       Quota totalReadBytes,
       Quota inputBytes,
       long maxOutputBytes,
+      long progressBytes,
       SubjectSummaries summaries) {}
 
   /** Holds the feeds that wait for a reader. */
@@ -77,6 +78,7 @@ final class SharedReader implements EventReader.Selector {
             resources.inputBytes(),
             summaries,
             resources.maxOutputBytes(),
+            resources.progressBytes(),
             subscription.getCursor(),
             owner::onEvicted);
     this.events =

@@ -44,6 +44,7 @@ final class SharedReaders implements SharedReader.Owner {
 
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final int PROGRESS_EVENTS_PER_BUDGET = 8;
   private static final long RECHECK_DELAY_MILLIS = 5;
   private static final long MAX_OUTPUT_BYTES = 4 << 20;
   private static final int MAX_TOTAL_READ_BYTES = 64 * EventReader.MAX_READ_BYTES;
@@ -172,6 +173,7 @@ final class SharedReaders implements SharedReader.Owner {
                   totalReadBytes,
                   new Quota("live bytes to match", Long.MAX_VALUE),
                   Long.MAX_VALUE,
+                  loop.getNode().getLogBudgetBytes() / PROGRESS_EVENTS_PER_BUDGET,
                   summaries),
               this);
     }
@@ -292,6 +294,7 @@ final class SharedReaders implements SharedReader.Owner {
                 totalReadBytes,
                 replayInputBytes,
                 maxOutputBytes,
+                Long.MAX_VALUE,
                 summaries),
             this);
     replays.add(new Replay(reader));

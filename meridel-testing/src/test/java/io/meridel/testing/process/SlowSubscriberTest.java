@@ -8,6 +8,7 @@ import io.meridel.client.MeridelClient;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.LocalCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -28,17 +29,28 @@ class SlowSubscriberTest {
     }
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 16 << 10);
     load.addReader("site2-1,site2-2", false);
+    // Its cursor advances only with progress events.
+    RecordingSubscriber quiet =
+        new RecordingSubscriber(
+            harness.connectClient(harness.createClientOptions("site2-1,site2-3")),
+            new SubscriptionOptions().addFilter("quiet"));
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     load.publishBytes(10 * BUDGET_BYTES);
 
+    // The merge ignores the slower of the two subscribers, which stays live only at a modest rate.
+    cluster.changeNetwork(
+        network -> network.changeLinks("site1", "site2", link -> link.withBandwidth(80_000_000)));
     cluster.changeNetwork(network -> network.heal("site1", "site2"));
     waitUntil(
-        "two budgets are merged",
-        () -> countDelivered(cluster, "site2-1") > load.getStoredCount() / 5);
+        "six budgets are merged",
+        () -> countDelivered(cluster, "site2-1") > load.getStoredCount() * 6 / 10);
     cluster.killServers("site2-1");
 
     assertThat(countDelivered(cluster, "site2-2")).isLessThan(load.getStoredCount());
     load.checkHistory();
+    MeridelClient publisher = harness.connectClient(harness.createClientOptions("site2-3"));
+    var _ = publisher.publish("quiet", "last".getBytes(StandardCharsets.UTF_8));
+    assertThat(quiet.awaitEvents(1)).containsExactly("last");
   }
 
   @Test
