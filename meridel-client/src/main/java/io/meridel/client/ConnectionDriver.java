@@ -54,6 +54,12 @@ final class ConnectionDriver implements SelectorThread.Handler {
 
   private boolean timerScheduled;
 
+  /** Whether the sender may have frames. Most received frames give it none. */
+  private boolean pollDue;
+
+  /** The selector thread while it reads this connection. Another thread never finds itself here. */
+  private @Nullable Thread readingThread;
+
   /** {@link #start} must follow. */
   ConnectionDriver(
       Connection connection,
@@ -70,7 +76,7 @@ final class ConnectionDriver implements SelectorThread.Handler {
   }
 
   void start() {
-    connection.setSignalListener(this::queueTurn);
+    connection.setSignalListener(this::handleSignal);
     queueTurn();
   }
 
@@ -87,6 +93,14 @@ final class ConnectionDriver implements SelectorThread.Handler {
     runTurn();
   }
 
+  private void handleSignal() {
+    if (Thread.currentThread().equals(readingThread)) {
+      pollDue = true;
+    } else {
+      queueTurn();
+    }
+  }
+
   private void queueTurn() {
     if (!turnQueued.get() && !turnQueued.getAndSet(true)) {
       thread.execute(queuedTurn);
@@ -95,6 +109,7 @@ final class ConnectionDriver implements SelectorThread.Handler {
 
   private void runQueuedTurn() {
     turnQueued.set(false);
+    pollDue = true;
     runTurn();
   }
 
@@ -110,7 +125,9 @@ final class ConnectionDriver implements SelectorThread.Handler {
       if (key == null) {
         key = connection.transport.register(thread.getSelector(), this);
       }
+      readingThread = Thread.currentThread();
       readFrames();
+      readingThread = null;
       boolean socketFull = !writeFrames();
       // While a stripe is awaited, unread input would end each wait of the selector.
       boolean suspended = awaitedStripe != null && connection.transport.isReadable();
@@ -148,7 +165,8 @@ final class ConnectionDriver implements SelectorThread.Handler {
         queueTurn();
         return true;
       }
-      if (!encodeFrames()) {
+      pollDue = pollDue && encodeFrames();
+      if (!pollDue) {
         return true;
       }
     }
@@ -190,12 +208,14 @@ final class ConnectionDriver implements SelectorThread.Handler {
           delayNanos,
           () -> {
             timerScheduled = false;
+            pollDue = true;
             runTurn();
           });
     }
   }
 
   private void end(Throwable cause) {
+    readingThread = null;
     if (key != null) {
       key.cancel();
     }
