@@ -66,7 +66,10 @@ final class Transport {
       return tls.write(buffers);
     }
     while (!buffers.isEmpty()) {
-      long byteCount = buffers.size() == 1 ? channel.write(buffers.element()) : channel.write(buffers.toArray(ByteBuffer[]::new));
+      long byteCount =
+          buffers.size() == 1
+              ? channel.write(buffers.element())
+              : channel.write(buffers.toArray(ByteBuffer[]::new));
       removeWritten(buffers);
       if (byteCount == 0) {
         break;

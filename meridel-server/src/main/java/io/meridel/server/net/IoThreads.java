@@ -35,7 +35,7 @@ public final class IoThreads implements AutoCloseable {
   }
 
   /**
-   * Creates threads that trade up to 2 ms of latency for fewer wake-ups once they have many
+   * Creates threads that trade up to 5 ms of latency for fewer wake-ups once they have many
    * sockets.
    */
   public static IoThreads createForClients(int cores) {

@@ -9,8 +9,9 @@ import java.util.concurrent.locks.LockSupport;
  * journal/live-path.md.
  */
 public final class PollModerator {
-  private static final long INTERVAL_NANOS_PER_SOCKET = 4000;
-  private static final long MAX_INTERVAL_NANOS = 2_000_000;
+  private static final int FREE_SOCKET_COUNT = 16;
+  private static final long INTERVAL_NANOS_PER_SOCKET = 12_000;
+  private static final long MAX_INTERVAL_NANOS = 5_000_000;
 
   /** The operating system does not sleep for a shorter time. */
   private static final long MIN_DELAY_NANOS = 100_000;
@@ -28,7 +29,10 @@ public final class PollModerator {
   }
 
   long computeDelayNanos(int socketCount, long nowNanos) {
-    long intervalNanos = Math.min(MAX_INTERVAL_NANOS, socketCount * INTERVAL_NANOS_PER_SOCKET);
+    long intervalNanos =
+        Math.min(
+            MAX_INTERVAL_NANOS,
+            Math.max(0, socketCount - FREE_SOCKET_COUNT) * INTERVAL_NANOS_PER_SOCKET);
     long delayNanos =
         intervalNanos
             + Math.max(-BURST_POLL_COUNT * intervalNanos, Math.min(0, nextPollNanos - nowNanos));

@@ -12,8 +12,8 @@ class PollModeratorTest {
 
   @Test
   void pollRateFallsWithTheSocketCountToAFloor() {
-    assertThat(countPollsInOneSecond(250, 10_000)).isBetween(1000, 1020);
-    assertThat(countPollsInOneSecond(100_000, 10_000)).isBetween(500, 520);
+    assertThat(countPollsInOneSecond(266, 10_000)).isBetween(333, 353);
+    assertThat(countPollsInOneSecond(100_000, 10_000)).isBetween(200, 220);
   }
 
   @Test
@@ -23,7 +23,7 @@ class PollModeratorTest {
 
   @Test
   void rareEventsAreNotDelayed() {
-    assertThat(countPollsInOneSecond(100_000, 4_000_000)).isEqualTo(250);
+    assertThat(countPollsInOneSecond(100_000, 10_000_000)).isEqualTo(100);
   }
 
   private int countPollsInOneSecond(int socketCount, long roundNanos) {
