@@ -53,6 +53,7 @@ class DisabledRuleTest {
   void someSeedViolatesPromiseOnlyWithoutRule(Rule rule) {
     assertThat(
             LongStream.rangeClosed(1, MAX_SEED)
+                .parallel()
                 .anyMatch(seed -> violatesPromiseOnlyWithout(rule, seed)))
         .as("a seed up to %d violates a promise without %s", MAX_SEED, rule)
         .isTrue();
