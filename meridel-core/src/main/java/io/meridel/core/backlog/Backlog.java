@@ -1,5 +1,6 @@
 package io.meridel.core.backlog;
 
+import io.meridel.core.delivery.BacklogWaits;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -18,7 +19,6 @@ public final class Backlog {
   private final StreamTable streams;
   private final CurrentView view;
   private final BatchSink sink;
-  private final BacklogCounters counters = new BacklogCounters();
   private final BacklogFetcher fetcher;
   private final RangeResponder responder;
   private final HolderDirectory directory;
@@ -40,8 +40,7 @@ public final class Backlog {
             sink,
             new PathSelector(context, links, view),
             new RequestTable(),
-            new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()),
-            counters);
+            new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()));
     this.directory = new HolderDirectory(context, streams, links);
     this.fetcher = new BacklogFetcher(services, this::listDemands);
     this.responder = new RangeResponder(services, syncDelay, directory, fetcher::find);
@@ -70,7 +69,7 @@ public final class Backlog {
   public void onDependentHeld(StreamState stream, Peer link, long sequence) {
     StreamBacklog backlog = fetcher.find(stream.getId());
     if (backlog != null) {
-      backlog.onDependentHeld(link, sequence);
+      backlog.getTransfers().onDependentHeld(link, sequence);
       fetcher.markChanged(backlog);
     }
   }
@@ -96,8 +95,17 @@ public final class Backlog {
     return fetcher.hasDeferredAppends() || responder.hasDeferredAnswers();
   }
 
-  public BacklogCounters getCounters() {
-    return counters;
+  /** Returns why the batch after the received prefix of {@code stream} is not in the log. */
+  public BacklogWaits.Reason findWaitReason(StreamState stream) {
+    StreamBacklog backlog = fetcher.find(stream.getId());
+    long next = stream.getReceived() + 1;
+    if (backlog == null || backlog.getTransfers().findRequest(next) != null) {
+      return BacklogWaits.Reason.RANGE;
+    }
+    if (backlog.getBuffer().find(next) != null) {
+      return BacklogWaits.Reason.DISK;
+    }
+    return backlog.hasHolder(next) ? BacklogWaits.Reason.CREDIT : BacklogWaits.Reason.HOLDER;
   }
 
   /** Notes that the received prefix of {@code stream} has grown. */

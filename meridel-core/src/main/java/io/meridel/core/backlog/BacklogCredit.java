@@ -15,7 +15,7 @@ final class BacklogCredit {
   private static final long MIN_HELD_BYTES = 32 << 20;
 
   private static final long MIN_REQUEST_BYTES = 64 << 10;
-  static final long MAX_REQUEST_BYTES = 4 << 20;
+  static final int MAX_REQUEST_BYTES = 4 << 20;
   private static final long REQUEST_MICROS = 10 * MILLISECOND;
 
   /** Covers the holder's read, the relay through the owner, the write, and their jitter. */

@@ -2,6 +2,7 @@ package io.meridel.core.backlog;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
+import java.util.Objects;
 import io.meridel.core.Rule;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -103,7 +104,7 @@ final class BacklogFetcher {
     if (backlog != null
         && (request != null
             || services.requests().getUsedBytes() < services.credit().getMemoryBytes())) {
-      backlog.onAnswer(sender, answer, request);
+      backlog.getTransfers().onAnswer(sender, answer, request);
       markChanged(backlog);
     }
   }
@@ -111,11 +112,11 @@ final class BacklogFetcher {
   void onEnd(Peer sender, RangeFrame.End end) {
     OpenRequest request = services.requests().find(sender, end.requestId());
     if (request != null) {
-      StreamBacklog backlog = request.backlog;
+      StreamBacklog backlog = getBacklog(request);
       sink.recordSecondCopy(sender, backlog.getStream().getId(), end.position().durable());
       sink.onAvailable(backlog.getStream(), end.position().received());
       backlog.getHolders().recordPosition(request.path, end.position());
-      backlog.onEnd(request, end);
+      backlog.getTransfers().onEnd(request, end);
       markChanged(backlog);
     }
   }
@@ -133,7 +134,7 @@ final class BacklogFetcher {
   void restartAll(Peer peer) {
     for (OpenRequest request : services.requests().listRequests()) {
       if (request.path.peer().equals(peer)) {
-        request.backlog.cancel(request);
+        getBacklog(request).getTransfers().cancel(request);
       }
     }
   }
@@ -143,7 +144,7 @@ final class BacklogFetcher {
     tickedAt = context.getNow();
     remainingQueryCount = MAX_QUERIES_PER_TICK;
     services.selector().tick();
-    finishedBacklogs.values().removeIf(StreamBacklog::isStale);
+    finishedBacklogs.values().removeIf(backlog -> backlog.getTransfers().isStale());
     long roundTripMicros = backlogs.isEmpty() ? 0 : services.links().getMaxRoundTrip();
     boolean growthDue = context.getAge(growthSampledAt) >= SECOND;
     growthSampledAt = growthDue ? context.getNow() : growthSampledAt;
@@ -157,7 +158,7 @@ final class BacklogFetcher {
         meter.sampleGrowth();
       }
       growthBytesPerSecond += meter.getGrowthBytesPerSecond();
-      growthBySite.merge(backlog.getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
+      growthBySite.merge(backlog.getTransfers().getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
       backlog.tick(roundTripMicros);
       markChanged(backlog);
     }
@@ -167,7 +168,6 @@ final class BacklogFetcher {
     services.selector().setGrowth(growthBySite);
     waitingBacklogs.clear();
     divideCredit();
-    countWait(elapsedMicros);
   }
 
   /** Passes the batches that are next in their streams to the sink, the streams in turn. */
@@ -302,35 +302,7 @@ final class BacklogFetcher {
     return EQUAL_SHARE * equalShare + (1 - EQUAL_SHARE) * rateShare;
   }
 
-  private void countWait(long elapsedMicros) {
-    boolean holder = false;
-    boolean range = false;
-    boolean disk = false;
-    boolean credit = false;
-    for (StreamBacklog backlog : backlogs.values()) {
-      StreamState stream = backlog.getStream();
-      long next = stream.getReceived() + 1;
-      if (stream.getDeliveryAppended() >= stream.getReceived() && !backlog.isFinished()) {
-        if (backlog.getBuffer().find(next) != null) {
-          disk = true;
-        } else if (backlog.findRequest(next) != null) {
-          range = true;
-        } else if (backlog.hasHolder(next)) {
-          credit = true;
-        } else {
-          holder = true;
-        }
-      }
-    }
-    BacklogCounters counters = services.counters();
-    if (holder) {
-      counters.holderWaitMicros += elapsedMicros;
-    } else if (range) {
-      counters.rangeWaitMicros += elapsedMicros;
-    } else if (disk) {
-      counters.diskWaitMicros += elapsedMicros;
-    } else if (credit) {
-      counters.creditWaitMicros += elapsedMicros;
-    }
+  private StreamBacklog getBacklog(OpenRequest request) {
+    return Objects.requireNonNull(find(request.stream.getId()));
   }
 }

@@ -10,5 +10,4 @@ record FetchServices(
     BatchSink sink,
     PathSelector selector,
     RequestTable requests,
-    BacklogCredit credit,
-    BacklogCounters counters) {}
+    BacklogCredit credit) {}

@@ -59,11 +59,21 @@ final class HolderMap {
     scattered |= position.trimmed() > stream.getReceived();
   }
 
-  /** Makes {@code path} the only remote holder of the prefix {@code sequence}. */
-  void recordDependent(HolderPath path, long sequence) {
+  /**
+   * Makes {@code path} the only remote holder of the prefix {@code sequence}. Returns false while
+   * another path has that role for a missing message.
+   */
+  boolean recordDependent(HolderPath path, long sequence) {
+    if (dependentPath != null
+        && !dependentPath.equals(path)
+        && dependentPath.peer().isResponsive()
+        && dependentSequence > stream.getReceived()) {
+      return false;
+    }
     recordPrefix(path, sequence);
     dependentPath = path;
     dependentSequence = sequence;
+    return true;
   }
 
   /** Notes that a holder at {@code position} lacks the first batch of {@code range}. */

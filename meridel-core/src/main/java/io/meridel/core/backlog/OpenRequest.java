@@ -1,11 +1,12 @@
 package io.meridel.core.backlog;
 
+import io.meridel.core.stream.StreamState;
 import org.jspecify.annotations.Nullable;
 
 /** A request of this server whose range has not arrived in full. */
 final class OpenRequest {
   final long id;
-  final StreamBacklog backlog;
+  final StreamState stream;
   final PathSelector.Choice choice;
   final HolderPath path;
   final PathStatistics statistics;
@@ -29,13 +30,13 @@ final class OpenRequest {
 
   OpenRequest(
       long id,
-      StreamBacklog backlog,
+      StreamState stream,
       PathSelector.Choice choice,
       PathStatistics statistics,
       long firstSequence,
       long now) {
     this.id = id;
-    this.backlog = backlog;
+    this.stream = stream;
     this.choice = choice;
     this.path = choice.path();
     this.window = choice.window();

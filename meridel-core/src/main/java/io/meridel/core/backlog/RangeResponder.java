@@ -226,7 +226,7 @@ final class RangeResponder {
     if (batches.isEmpty()) {
       range.skipTo(last + 1);
     } else {
-      budget.recordSend(range.sendBatches(batches, backlog.getPathDelayMicros()));
+      budget.recordSend(range.sendBatches(batches, backlog.getTransfers().getPathDelayMicros()));
     }
     return true;
   }
@@ -307,7 +307,7 @@ final class RangeResponder {
       long received = range.getStream().getReceived();
       if (backlog == null
           ? received > range.checkedReceived
-          : backlog.isArriving(range.getNextSequence())) {
+          : backlog.getTransfers().isArriving(range.getNextSequence())) {
         range.advancedAt = context.getNow();
       }
       boolean stalled =

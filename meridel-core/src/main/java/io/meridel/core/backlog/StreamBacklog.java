@@ -19,11 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The range fetch of one stream. Its open requests are disjoint. Whatever is neither received,
- * buffered nor requested is a gap, which {@link #requestNextRange} fills. So a request that fails
- * or is late is just removed, and its remainder goes to the next holder.
- */
+/** The range fetch of one stream. It decides which gap is requested next, how long, and from whom. */
 final class StreamBacklog {
   private static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
@@ -36,7 +32,7 @@ final class StreamBacklog {
   private final HolderMap holders;
   private final HolderDiscovery discovery;
   private final StreamMeter meter;
-  private final NavigableMap<Long, OpenRequest> requests = new TreeMap<>();
+  private final StreamTransfers transfers;
 
   /** The bytes beyond the received prefix that this stream's share of the window allows. */
   private long windowBytes = MIN_WINDOW_BYTES;
@@ -47,11 +43,6 @@ final class StreamBacklog {
   /** The stream's part of the rate of delivery. */
   private double share = 1;
 
-  /** The site from which the last requested batches enter this one. */
-  private String entrySite = "";
-
-  private long pathDelayMicros;
-
   /** The first sequence number that the last plan found no holder for, or 0. */
   private long unlocatedSequence;
 
@@ -60,11 +51,6 @@ final class StreamBacklog {
 
   private long sampledSequence = Long.MAX_VALUE;
   private long sampledAt;
-  private long answeredAt;
-
-  /** Whether a request has timed out, and no holder has answered since. */
-  private boolean timedOut;
-
   private long pausedUntil;
 
   StreamBacklog(FetchServices services, StreamState stream) {
@@ -75,6 +61,7 @@ final class StreamBacklog {
     this.holders = new HolderMap(stream);
     this.discovery = new HolderDiscovery(context, services.links(), stream);
     this.meter = new StreamMeter(stream);
+    this.transfers = new StreamTransfers(services, stream, buffer, holders, meter);
   }
 
   StreamState getStream() {
@@ -89,13 +76,17 @@ final class StreamBacklog {
     return holders;
   }
 
+  StreamTransfers getTransfers() {
+    return transfers;
+  }
+
   StreamMeter getMeter() {
     return meter;
   }
 
   /** Returns whether the stream uses a share of the window. */
   boolean isTransferring() {
-    return !requests.isEmpty() || buffer.getByteCount() > 0;
+    return !transfers.isEmpty() || buffer.getByteCount() > 0;
   }
 
   void setShare(double share, long windowBytes, long maxHeldBytes) {
@@ -109,18 +100,9 @@ final class StreamBacklog {
     return stream.isSideStream() || services.sink().getHeldBytes(stream) < maxHeldBytes;
   }
 
-  String getEntrySite() {
-    return entrySite;
-  }
-
-  /** Returns the queueing delay that the last answer from another site has met. */
-  long getPathDelayMicros() {
-    return pathDelayMicros;
-  }
-
   /** Returns how much backlog of all streams is delivered before this stream's first gap. */
   double computeLead() {
-    long requestedCount = findGap(stream.getReceived() + 1) - stream.getReceived() - 1;
+    long requestedCount = transfers.findGap(stream.getReceived() + 1) - stream.getReceived() - 1;
     return (services.sink().getHeldBytes(stream) + requestedCount * meter.getMessageBytes())
         / share;
   }
@@ -130,39 +112,21 @@ final class StreamBacklog {
     return buffer.findUncovered(sequence) > sequence || !holders.listHolders(sequence).isEmpty();
   }
 
-  /** Returns whether {@code sequence} has arrived, or is requested while answers arrive. */
-  boolean isArriving(long sequence) {
-    return buffer.findUncovered(sequence) > sequence
-        || (!timedOut
-            && (findRequest(sequence) != null || (!meter.hasSizes() && !requests.isEmpty())));
-  }
-
-  /** Returns the open request for {@code sequence}, or null. */
-  @Nullable OpenRequest findRequest(long sequence) {
-    Map.Entry<Long, OpenRequest> entry = requests.floorEntry(sequence);
-    return entry != null && entry.getValue().lastSequence >= sequence ? entry.getValue() : null;
-  }
-
-  /** Returns whether no answer has arrived for a second. */
-  boolean isStale() {
-    return context.getAge(answeredAt) > SECOND;
-  }
-
   boolean isFinished() {
     return stream.getReceived() >= computeEnd();
   }
 
   /** Releases what the log has by now, and requests the gaps of {@code demands}. */
   void serveDemands(Iterable<ServedRange> demands) {
-    dropPrefix(stream.getReceived());
+    transfers.dropPrefix(stream.getReceived());
     unlocatedSequence = 0;
     // An owner that trails its site keeps a part of its memory for its own window.
     long maxUsedBytes = services.credit().getMemoryBytes() * 7 / 8;
     for (ServedRange demand : demands) {
       long last = Math.min(demand.getLastSequence(), stream.getKnown());
-      for (long sequence = findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
+      for (long sequence = transfers.findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
           sequence <= last && mayRequest(sequence, maxUsedBytes);
-          sequence = findGap(sequence)) {
+          sequence = transfers.findGap(sequence)) {
         Choice choice =
             services
                 .selector()
@@ -170,7 +134,7 @@ final class StreamBacklog {
         if (choice == null) {
           break;
         }
-        sendRequest(choice, sequence, last, demand.getRequest().maxBytes());
+        transfers.sendRequest(choice, sequence, last, demand.getRequest().maxBytes());
       }
     }
     if (holders.isScattered()) {
@@ -184,7 +148,7 @@ final class StreamBacklog {
    */
   boolean requestNextRange(Consumer<LinkWindow> onClosedWindow) {
     long next = stream.getReceived() + 1;
-    long sequence = findGap(next);
+    long sequence = transfers.findGap(next);
     long allowedBytes =
         Math.min(
             Math.max(windowBytes, (long) (4 * meter.getBatchBytes())),
@@ -209,29 +173,14 @@ final class StreamBacklog {
       onClosedWindow.accept(window);
       return false;
     }
-    long requestBytes =
-        Math.min(
-            Math.min(services.credit().computeRequestBytes(), windowBytes / REQUESTS_PER_WINDOW),
-            window == null ? Long.MAX_VALUE : window.computeRequestBytes());
-    // The servers of a site align their requests, so that the owner's are not fragmented.
-    long length =
-        Math.min(
-            PathSelector.computePieceLength(meter.getMeanMessageBytes()),
-            Long.highestOneBit(
-                Math.max(
-                    countMessages(requestBytes),
-                    2 * countMessages((long) meter.getBatchBytes()) - 1)));
-    sendRequest(
+    long length = computeRequestLength(window);
+    // Messages can be larger than the latest ones, and the holder then stops early.
+    long maxBytes = (long) (2 * length * meter.getMessageBytes());
+    transfers.sendRequest(
         choice,
         sequence,
         Math.min(sequence | (length - 1), computeEnd()),
-        (int)
-            (2
-                * Math.max(
-                    requestBytes,
-                    Math.min(
-                        BacklogCredit.MAX_REQUEST_BYTES,
-                        (long) (length * meter.getMessageBytes())))));
+        Math.clamp(maxBytes, 1, 2 * BacklogCredit.MAX_REQUEST_BYTES));
     return true;
   }
 
@@ -246,110 +195,15 @@ final class StreamBacklog {
    * lead only to higher ranks.
    */
   void onDemand(ServedRange demand) {
-    for (OpenRequest request : listRequests(demand.getNextSequence(), demand.getLastSequence())) {
+    for (OpenRequest request : transfers.listRequests(demand.getNextSequence(), demand.getLastSequence())) {
       Peer owner = request.path.peer();
       if (request.choice.delegated()
           && (owner.equals(demand.getPeer())
               || !services
                   .selector()
                   .outranksSelf(owner, computePieceKey(request.firstSequence)))) {
-        cancel(request);
+        transfers.cancel(request);
       }
-    }
-  }
-
-  /**
-   * Notes that a live batch of the site of {@code link} waits for the prefix {@code sequence}. Its
-   * messages are as late as this server is behind that site, so the prefix comes from there.
-   */
-  void onDependentHeld(Peer link, long sequence) {
-    HolderPath path = HolderPath.createDirect(link);
-    if (services.selector().isPenalized(path)) {
-      return;
-    }
-    holders.recordDependent(path, sequence);
-    for (OpenRequest request : listRequests(0, sequence)) {
-      String site = request.choice.site();
-      if (!site.equals(link.getInfo().site())
-          && !site.equals(context.getSelf().site())
-          && context.getAge(request.sentAt) > link.getRoundTrip()
-          && !holders.hasReleased(link, request.firstSequence)) {
-        cancel(request);
-      }
-    }
-  }
-
-  /** Buffers the batches of an answer. {@code request} is null if that is no longer open. */
-  void onAnswer(Peer sender, RangeFrame.Answer answer, @Nullable OpenRequest request) {
-    List<Batch> batches = answer.batches().list();
-    long byteCount = answer.batches().sumBytes();
-    long last = batches.getLast().header().computeLastSequence();
-    meter.recordAnswer(
-        byteCount, last - batches.getFirst().header().firstSequence() + 1, batches.size());
-    long bufferedBytes = buffer.getByteCount();
-    buffer.add(
-        answer.fromSequence(),
-        batches,
-        stream.getReceived(),
-        services.selector().isUrgent(stream, sender));
-    services.requests().addBufferedBytes(buffer.getByteCount() - bufferedBytes);
-    services.counters().duplicateBytes += byteCount - (buffer.getByteCount() - bufferedBytes);
-    services.credit().recordArrival(buffer.getByteCount() - bufferedBytes);
-    answeredAt = context.getNow();
-    timedOut &= request != null && request.choice.delegated();
-    long delayMicros = answer.delayMicros() + sender.getQueueingDelay();
-    if (request != null && !request.choice.delegated()) {
-      pathDelayMicros = delayMicros;
-    }
-    if (request != null) {
-      if (request.window != null) {
-        request.window.onAnswer(
-            new LinkController.Arrival((int) byteCount, context.getAge(request.sentAt)),
-            delayMicros,
-            sender.getTotalQueueingDelay());
-      }
-      request.heardAt = context.getNow();
-      services.requests().recordArrival(request, byteCount);
-      completeIfArrived(request);
-    }
-    for (OpenRequest other : listRequests(answer.fromSequence(), last)) {
-      if (hasArrived(other)) {
-        cancel(other);
-      }
-    }
-  }
-
-  void onEnd(OpenRequest request, RangeFrame.End end) {
-    long next = end.nextSequence();
-    request.heardAt = context.getNow();
-    request.inTransitBytes += end.byteCount();
-    switch (end.outcome()) {
-      case SENT -> {}
-      case MISSING ->
-          holders.recordMissing(
-              request.path,
-              new StreamRange(stream.getId(), next, request.lastSequence),
-              end.position());
-      case FAILED -> {
-        fail(request, false);
-        return;
-      }
-      case UNREACHABLE -> {
-        if (!request.choice.delegated()) {
-          holders.remove(request.path);
-        } else if (hasOwnPath(next, request.sentAt)) {
-          request.statistics.recordFailure(request.sentAt, false);
-        }
-      }
-    }
-    if (end.byteCount() == 0) {
-      buffer.cover(Math.max(request.firstSequence, stream.getReceived() + 1), next - 1);
-    }
-    request.lastSequence = Math.min(request.lastSequence, next - 1);
-    if (end.outcome() == RangeFrame.Outcome.SENT) {
-      completeIfArrived(request);
-    } else if (hasArrived(request)) {
-      remove(request);
     }
   }
 
@@ -360,36 +214,15 @@ final class StreamBacklog {
         && sequence == stream.getReceived() + 1
         && buffer.findUncovered(sequence) > sequence) {
       // The holder's batch that contains this sequence number starts before it.
-      dropPrefix(Math.min(buffer.findUncovered(sequence), buffer.findNextStart(sequence)) - 1);
+      transfers.dropPrefix(Math.min(buffer.findUncovered(sequence), buffer.findNextStart(sequence)) - 1);
       pausedUntil = context.getNow() + Timing.REFRESH_INTERVAL_MICROS;
     }
     return entry;
   }
 
-  /** Ends the requests that are lost, and those that are late while another path exists. */
+  /** Times the requests, and ends the fetch once it has all that was known a moment ago. */
   void tick(long roundTripMicros) {
-    long localDelayMicros = 2 * context.getLoad().getRecentQueueDelayMicros();
-    for (OpenRequest request : List.copyOf(requests.values())) {
-      Peer peer = request.path.peer();
-      peer.requireFastPings();
-      if (hasArrived(request) || !peer.isLive() || peer.getEpoch() != request.epoch) {
-        cancel(request);
-      } else if (context.getAge(request.heardAt)
-          > Timing.TRANSFER_TIMEOUT_MICROS
-              + 2 * roundTripMicros
-              + localDelayMicros
-              + request.statistics.computeTransitMicros(request.inTransitBytes)) {
-        if (request.inTransitBytes > 0 && request.statistics.isSilent()) {
-          peer.reconnect();
-        }
-        timedOut |= !request.choice.delegated();
-        fail(request, false);
-      } else if (isLate(request, roundTripMicros + localDelayMicros) && hasAlternative(request)) {
-        services.counters().hedgeCount++;
-        LatenessDetector detector = services.selector().getDetector(request.choice);
-        fail(request, detector.isPathSlow(request, roundTripMicros + localDelayMicros));
-      }
-    }
+    transfers.tick(roundTripMicros);
     if (context.getAge(sampledAt) >= SECOND / 4 + 3 * roundTripMicros / 2) {
       if (stream.getReceived() >= sampledSequence) {
         finalSequence = Math.min(finalSequence, stream.getKnown());
@@ -400,18 +233,28 @@ final class StreamBacklog {
     }
   }
 
-  void cancel(OpenRequest request) {
-    request.path.peer().send(new RangeFrame.Cancel(request.id));
-    remove(request);
-  }
-
   /** Ends the fetch. What it has learned stays valid for another one. */
   void close() {
-    List.copyOf(requests.values()).forEach(this::cancel);
-    dropPrefix(Long.MAX_VALUE - 1);
+    transfers.cancelAll();
+    transfers.dropPrefix(Long.MAX_VALUE - 1);
     finalSequence = Long.MAX_VALUE;
     sampledSequence = Long.MAX_VALUE;
     sampledAt = 0;
+  }
+
+  /**
+   * Returns a power of two that covers a batch. The servers of a site align their requests to it, so
+   * that those of the owner are not fragmented.
+   */
+  private long computeRequestLength(@Nullable LinkWindow window) {
+    long requestBytes =
+        Math.min(
+            Math.min(services.credit().computeRequestBytes(), windowBytes / REQUESTS_PER_WINDOW),
+            window == null ? Long.MAX_VALUE : window.computeRequestBytes());
+    long batchLength = countMessages((long) meter.getBatchBytes());
+    return Math.min(
+        PathSelector.computePieceLength(meter.getMeanMessageBytes()),
+        Long.highestOneBit(Math.max(countMessages(requestBytes), 2 * batchLength - 1)));
   }
 
   private long computeEnd() {
@@ -430,146 +273,19 @@ final class StreamBacklog {
   /** Returns the site peer to which the request for {@code sequence} is delegated, or null. */
   private @Nullable Peer findOwner(long sequence, List<Holder> candidates) {
     // The known prefixes of the holders trail a stream that grows.
-    if (candidates.isEmpty() && isStale()) {
+    if (candidates.isEmpty() && transfers.isStale()) {
       return null;
     }
     Peer owner = services.selector().findOwner(computePieceKey(sequence));
     return owner == null || holders.hasReleased(owner, sequence) ? null : owner;
   }
 
-  /** Requests the gap at {@code first}, up to {@code maxSequence} at most. */
-  private void sendRequest(Choice choice, long first, long maxSequence, int maxBytes) {
-    HolderPath path = choice.path();
-    Long nextRequest = requests.higherKey(first);
-    long gapEnd =
-        Math.min(buffer.findNextStart(first), nextRequest == null ? Long.MAX_VALUE : nextRequest)
-            - 1;
-    OpenRequest request =
-        new OpenRequest(
-            context.generateId(),
-            this,
-            choice,
-            services.selector().getStatistics(path),
-            first,
-            context.getNow());
-    request.lastSequence = Math.min(Math.min(maxSequence, gapEnd), choice.lastSequence());
-    long estimatedBytes = (long) ((request.lastSequence - first + 1) * meter.getMessageBytes());
-    requests.put(first, request);
-    services.requests().add(request, estimatedBytes);
-    if (request.window != null) {
-      request.window.onRequest(estimatedBytes, services.selector().estimateRoundTrip(choice));
-      entrySite = choice.site();
-    }
-    path.peer().requireFastPings();
-    path.peer()
-        .send(
-            new RangeFrame.Request(
-                request.id,
-                stream.getId(),
-                new RangeFrame.Extent(first, request.lastSequence),
-                maxBytes,
-                services.selector().isUrgent(stream, path.peer()),
-                choice.delegated() ? choice.site() : "",
-                path.hops(),
-                ServedRange.describePosition(stream)));
-  }
-
   /** The next batch needs no free memory, and only one request precedes the first sizes. */
   private boolean mayRequest(long sequence, long maxUsedBytes) {
     return context.getNow() >= pausedUntil
         && (sequence == stream.getReceived() + 1
-            || ((meter.hasSizes() || requests.isEmpty())
+            || ((meter.hasSizes() || transfers.isEmpty())
                 && services.requests().getUsedBytes() < maxUsedBytes));
-  }
-
-  private long findGap(long from) {
-    long sequence = buffer.findUncovered(from);
-    for (OpenRequest request = findRequest(sequence);
-        request != null;
-        request = findRequest(sequence)) {
-      sequence = buffer.findUncovered(request.lastSequence + 1);
-    }
-    return sequence;
-  }
-
-  /**
-   * Returns whether a link of this server has led to {@code sequence} since {@code time}. While
-   * none in the site does, an owner must stay the one that fetches its pieces after the heal.
-   */
-  private boolean hasOwnPath(long sequence, long time) {
-    return holders.listHolders(sequence).stream()
-        .map(Holder::path)
-        .anyMatch(
-            path ->
-                (path.hops().isEmpty() || !path.peer().isLocal())
-                    && path.peer().getLiveSince() < time
-                    && !services.selector().isPenalized(path));
-  }
-
-  private boolean hasAlternative(OpenRequest request) {
-    return holders.listHolders(findFirstAwaited(request)).stream()
-        .map(Holder::path)
-        .anyMatch(path -> !path.equals(request.path) && !services.selector().isPenalized(path));
-  }
-
-  private boolean hasArrived(OpenRequest request) {
-    return findFirstAwaited(request) > request.lastSequence;
-  }
-
-  private long findFirstAwaited(OpenRequest request) {
-    return buffer.findUncovered(Math.max(request.firstSequence, stream.getReceived() + 1));
-  }
-
-  private void completeIfArrived(OpenRequest request) {
-    if (!hasArrived(request)) {
-      return;
-    }
-    remove(request);
-    if (services
-        .selector()
-        .getDetector(request.choice)
-        .recordCompletion(request, context.getNow())) {
-      request.statistics.recordSuccess();
-    }
-  }
-
-  /**
-   * A late request matters only while delivery waits for it, or for another of its path. When a
-   * path fails repeatedly, all of its requests are late.
-   */
-  private boolean isLate(OpenRequest request, long slackMicros) {
-    boolean pathFailed = request.sentAt < request.statistics.getFailedAt();
-    boolean blocking =
-        stream.getDeliveryAppended() == stream.getReceived()
-            && findFirstAwaited(request) == stream.getReceived() + 1;
-    return (pathFailed && request.statistics.hasFailedRepeatedly())
-        || ((pathFailed || blocking)
-            && services
-                .selector()
-                .getDetector(request.choice)
-                .isLate(request, context.getNow(), slackMicros));
-  }
-
-  private void fail(OpenRequest request, boolean slowPath) {
-    request.statistics.recordFailure(request.sentAt, slowPath);
-    cancel(request);
-  }
-
-  private void remove(OpenRequest request) {
-    requests.remove(request.firstSequence);
-    services.requests().remove(request);
-  }
-
-  private List<OpenRequest> listRequests(long first, long last) {
-    OpenRequest head = findRequest(first);
-    long from = head == null ? first : head.firstSequence;
-    return from > last ? List.of() : List.copyOf(requests.subMap(from, true, last, true).values());
-  }
-
-  private void dropPrefix(long sequence) {
-    long bufferedBytes = buffer.getByteCount();
-    buffer.dropPrefix(sequence);
-    services.requests().addBufferedBytes(buffer.getByteCount() - bufferedBytes);
   }
 
   private long computePieceKey(long sequence) {

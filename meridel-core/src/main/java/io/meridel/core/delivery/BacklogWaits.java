@@ -1,5 +1,6 @@
 package io.meridel.core.delivery;
 
+import java.util.function.Function;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import java.util.Arrays;
@@ -11,11 +12,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Attributes the time in which backlog is known and not delivered to what delivery waits for. */
-final class BacklogWaits {
+public final class BacklogWaits {
   /**
    * Of several streams, the one with the first reason counts, since the others may depend on it.
    */
-  enum Reason {
+  public enum Reason {
     /** Backlog is deliverable, and waits for its slice of the protocol thread. */
     THREAD,
 
@@ -31,19 +32,25 @@ final class BacklogWaits {
     /** A sync here or of the second copy, a read of headers, or free space for records. */
     DISK,
 
+    /** No reachable server is known to have the next batch. */
+    HOLDER,
+
+    /** A window or the log's space does not allow a request for the next batch. */
+    CREDIT,
+
     /** The next batch has not arrived. */
     RANGE
   }
 
   private final Map<Reason, Long> microsByReason = new EnumMap<>(Reason.class);
 
-  /** Returns what the next batch of {@code stream} waits for. */
-  static Reason findReason(StreamState stream, DeliveryRule.@Nullable BlockReason blockReason) {
+  /** Returns what the next batch of {@code stream} waits for. {@code arrivalReasons} explains a missing one. */
+  static Reason findReason(StreamState stream, DeliveryRule.@Nullable BlockReason blockReason, Function<StreamState, Reason> arrivalReasons) {
     long appended = stream.getDeliveryAppended();
     return switch (blockReason) {
       case null ->
           stream.getKnown() > appended && stream.getReceived() <= appended
-              ? Reason.RANGE
+              ? arrivalReasons.apply(stream)
               : Reason.DISK;
       case DeliveryRule.Paced _ when stream.getDurable() <= appended -> Reason.DISK;
       case DeliveryRule.Paced _ -> stream.getGranted() > appended ? Reason.GRANT : Reason.WINDOW;

@@ -1,5 +1,6 @@
 package io.meridel.core.delivery;
 
+import java.util.function.Function;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
@@ -61,6 +62,7 @@ public final class Deliverer {
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
   private final BacklogWaits waits = new BacklogWaits();
+  private Function<StreamState, BacklogWaits.Reason> arrivalReasons = _ -> BacklogWaits.Reason.RANGE;
   private final Set<StreamState> backlogStreams = new HashSet<>();
   private final StreamChanges changes;
   private int remainingBacklogRunCount;
@@ -253,6 +255,11 @@ public final class Deliverer {
     }
   }
 
+  /** Sets who tells why the next batch of a stream is not in the log. */
+  public void setArrivalReasons(Function<StreamState, BacklogWaits.Reason> arrivalReasons) {
+    this.arrivalReasons = arrivalReasons;
+  }
+
   /** Returns for how many milliseconds in all backlog has waited, by the reason. */
   public Map<String, Long> getBacklogWaitMillis() {
     return waits.createStatus();
@@ -280,7 +287,7 @@ public final class Deliverer {
     if (context.getLoad().getGrantBasis() == GrantBasis.BLOCKED) {
       return BacklogWaits.Reason.SUBSCRIBER;
     }
-    return BacklogWaits.findReason(stream, findBlockReason(stream.getId()));
+    return BacklogWaits.findReason(stream, findBlockReason(stream.getId()), arrivalReasons);
   }
 
   private void onStreamChanged(StreamState stream) {

@@ -76,6 +76,7 @@ public final class Replicator {
     this.gate = gate;
     this.backlog =
         new Backlog(context, streams, links, view, syncQueue.getSyncDelay(), new BacklogSink());
+    deliverer.setArrivalReasons(backlog::findWaitReason);
     this.fetcher =
         new Fetcher(context, streams, links, gate, deliverer, backlog, this::onRouteChanged);
     this.replicationSender = new ReplicationSender(context, fetcher::getRoute, view, links);
@@ -312,7 +313,6 @@ public final class Replicator {
     if (holding.available()) {
       fetcher.request(stream, holding.received());
     }
-    searchResponder.onHolding(holder, holding);
     fetcher.applyEvent(holding.stream(), fetch -> fetch.onHolding(holder, holding));
   }
 

@@ -12,15 +12,10 @@ import java.util.List;
 
 /** Answers searches. A relayed search is answered over its own path, so it opens no link. */
 final class SearchResponder {
-  private static final int MAX_EXTENDED_SEARCHES = 64;
-
   private final Context context;
   private final StreamTable streams;
   private final Links links;
   private final Fetcher fetcher;
-
-  /** The latest searches for released batches that this server has repeated in their own site. */
-  private final ArrayDeque<ReplicationFrame.Locate> extendedSearches = new ArrayDeque<>();
 
   SearchResponder(Context context, StreamTable streams, Links links, Fetcher fetcher) {
     this.context = context;
@@ -40,9 +35,6 @@ final class SearchResponder {
       PeerFrame relayed =
           new ReplicationFrame.Locate(locate.stream(), sequence, locate.requester(), false);
       links.getLiveSitePeers().forEach(peer -> peer.send(relayed));
-    }
-    if (locate.relay() && stream != null && !stored && sequence <= stream.getReceived()) {
-      extendSearch(stream, locate);
     }
     if (locate.requester() != sender.getId()) {
       if (stored) {
@@ -78,41 +70,11 @@ final class SearchResponder {
     fetcher.applyEvent(referral.stream(), fetch -> fetch.onFound(source, referral.sequence()));
     if (referral.sequence() <= streams.get(referral.stream()).getReceived()
         && context.getLog().findBatch(referral.stream(), referral.sequence()) == null) {
-      // A repair or an extended search needs the holder's own answer, and a link to it.
+      // A repair needs the holder's own answer, and a link to it.
       Peer holder = links.require(referral.holder());
       if (holder != null) {
         holder.send(
             new ReplicationFrame.Locate(referral.stream(), referral.sequence(), self, false));
-      }
-    }
-  }
-
-  /** Offers to forward to {@code holder} for each extended search that it answers. */
-  void onHolding(Peer holder, ReplicationFrame.Holding holding) {
-    if (!holding.available() || holding.received() < holding.sequence()) {
-      return;
-    }
-    for (ReplicationFrame.Locate search : List.copyOf(extendedSearches)) {
-      if (search.stream() == holding.stream() && search.sequence() == holding.sequence()) {
-        extendedSearches.remove(search);
-        onReferral(
-            holder,
-            new ReplicationFrame.Referral(
-                search.stream(), search.sequence(), search.requester(), holder.getId()));
-      }
-    }
-  }
-
-  /** The requester may have no link to the stream's site, where most custodians are. */
-  private void extendSearch(StreamState stream, ReplicationFrame.Locate locate) {
-    Peer link = links.findSiteLink(stream.getSite());
-    if (link != null && locate.sequence() > stream.getBaseline()) {
-      link.send(
-          new ReplicationFrame.Locate(
-              locate.stream(), locate.sequence(), context.getSelfId(), true));
-      extendedSearches.add(locate);
-      if (extendedSearches.size() > MAX_EXTENDED_SEARCHES) {
-        extendedSearches.remove();
       }
     }
   }
