@@ -1,5 +1,6 @@
 package io.meridel.core.backlog;
 
+import java.util.function.Predicate;
 import io.meridel.core.link.Peer;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
@@ -101,8 +102,8 @@ final class HolderMap {
     scattered |= !holdings.hops().isEmpty();
   }
 
-  void remove(HolderPath path) {
-    knowledgeByPath.remove(path);
+  void removeIf(Predicate<HolderPath> condition) {
+    knowledgeByPath.keySet().removeIf(condition);
   }
 
   /** Returns the responsive holders of {@code sequence}. */

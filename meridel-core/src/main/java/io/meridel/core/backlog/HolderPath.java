@@ -14,6 +14,10 @@ public record HolderPath(Peer peer, List<Long> hops) {
     return new HolderPath(peer, List.of());
   }
 
+  boolean isThroughSitePeer() {
+    return peer.isLocal() && !hops.isEmpty();
+  }
+
   /** Returns 0 inside the site, and more for each link that the batches cross outside it. */
   int countRemoteHops() {
     return peer.isLocal() && hops.isEmpty() ? 0 : 1 + hops.size();

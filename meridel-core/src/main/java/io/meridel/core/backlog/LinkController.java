@@ -30,7 +30,7 @@ final class LinkController {
   /** Above this, a queue would take too much of the second that live traffic has. */
   private static final long MAX_BASE_DELAY = 300 * MILLISECOND;
 
-  private static final long MAX_EXCESS_LATENCY = 500 * MILLISECOND;
+  private static final long MAX_EXCESS_LATENCY = 200 * MILLISECOND;
 
   /** An answer of {@code length} bytes, which arrived {@code latencyMicros} after its request. */
   record Arrival(int length, long latencyMicros) {}

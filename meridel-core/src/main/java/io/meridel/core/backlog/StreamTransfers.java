@@ -196,9 +196,12 @@ final class StreamTransfers {
       }
       case UNREACHABLE -> {
         if (!request.choice.delegated()) {
-          holders.remove(request.path);
+          holders.removeIf(request.path::equals);
         } else if (hasOwnPath(next, request.sentAt)) {
           request.statistics.recordFailure(request.sentAt, false);
+        } else {
+          // The owner knows these too. Only a request of this server would show that one is stale.
+          holders.removeIf(HolderPath::isThroughSitePeer);
         }
       }
     }
@@ -267,7 +270,7 @@ final class StreamTransfers {
         .map(Holder::path)
         .anyMatch(
             path ->
-                (path.hops().isEmpty() || !path.peer().isLocal())
+                !path.isThroughSitePeer()
                     && path.peer().getLiveSince() < time
                     && !services.selector().isPenalized(path));
   }
