@@ -2,7 +2,6 @@ package io.meridel.core.backlog;
 
 import static io.meridel.core.runtime.Context.SECOND;
 
-import java.util.Objects;
 import io.meridel.core.Rule;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -158,7 +158,8 @@ final class BacklogFetcher {
         meter.sampleGrowth();
       }
       growthBytesPerSecond += meter.getGrowthBytesPerSecond();
-      growthBySite.merge(backlog.getTransfers().getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
+      growthBySite.merge(
+          backlog.getTransfers().getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
       backlog.tick(roundTripMicros);
       markChanged(backlog);
     }

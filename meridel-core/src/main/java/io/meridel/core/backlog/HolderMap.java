@@ -1,6 +1,5 @@
 package io.meridel.core.backlog;
 
-import java.util.function.Predicate;
 import io.meridel.core.link.Peer;
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

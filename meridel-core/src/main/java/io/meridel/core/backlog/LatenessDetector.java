@@ -53,8 +53,13 @@ final class LatenessDetector {
   }
 
   private boolean isOvertaken(OpenRequest request) {
+    return isOvertaken(request, 0);
+  }
+
+  /** Returns whether a request that was sent over {@code marginMicros} later is answered. */
+  boolean isOvertaken(OpenRequest request, long marginMicros) {
     OpenRequest other =
         latest != null && latest.path.equals(request.path) ? latestOfOtherPath : latest;
-    return other != null && other.sentAt > request.sentAt;
+    return other != null && other.sentAt > request.sentAt + marginMicros;
   }
 }

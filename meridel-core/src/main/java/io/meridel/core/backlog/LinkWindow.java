@@ -14,7 +14,8 @@ import io.meridel.core.runtime.DelayController;
  * over the round trip, so a window smaller than one batch still has its effect.
  *
  * <p>The servers of a site request the same ranges, and each range crosses the link once. So the
- * largest of their windows bounds the whole site, and so does any limit on {@link #onRequest}'s pace.
+ * largest of their windows bounds the whole site, and so does any limit on {@link #onRequest}'s
+ * pace.
  */
 final class LinkWindow {
   private static final long MAX_BURST_MICROS = 2 * MILLISECOND;

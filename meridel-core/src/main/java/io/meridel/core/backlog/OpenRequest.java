@@ -11,8 +11,11 @@ final class OpenRequest {
   final HolderPath path;
   final PathStatistics statistics;
 
-  /** Null if the request is urgent, stays inside the view's site, or serves a site peer. */
-  final @Nullable LinkWindow window;
+  /**
+   * Null if the request is urgent, stays inside the view's site, serves a site peer, or waits at
+   * its owner.
+   */
+  @Nullable LinkWindow window;
 
   final long epoch;
   final long firstSequence;

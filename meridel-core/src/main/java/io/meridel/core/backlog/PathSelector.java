@@ -217,9 +217,7 @@ final class PathSelector {
 
   private String findSite(HolderPath path) {
     ServerInfo upstream =
-        path.isThroughSitePeer()
-            ? links.getRoster().find(path.hops().getFirst())
-            : null;
+        path.isThroughSitePeer() ? links.getRoster().find(path.hops().getFirst()) : null;
     return (upstream == null ? path.peer().getInfo() : upstream).site();
   }
 

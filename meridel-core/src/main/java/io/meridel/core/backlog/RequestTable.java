@@ -43,6 +43,14 @@ final class RequestTable {
     setAwaitedBytes(request, Math.max(1, request.awaitedBytes - byteCount), byteCount);
   }
 
+  /** Frees the part of its link's window that {@code request} takes. */
+  void releaseWindow(OpenRequest request) {
+    if (request.window != null) {
+      request.window.addInFlightBytes(-request.awaitedBytes);
+      request.window = null;
+    }
+  }
+
   void remove(OpenRequest request) {
     requests.remove(request.id);
     setAwaitedBytes(request, 0, 0);

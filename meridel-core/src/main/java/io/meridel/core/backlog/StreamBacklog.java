@@ -7,19 +7,15 @@ import io.meridel.core.backlog.PathSelector.Choice;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
-import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.RangeFrame;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The range fetch of one stream. It decides which gap is requested next, how long, and from whom. */
+/**
+ * The range fetch of one stream. It decides which gap is requested next, how long, and from whom.
+ */
 final class StreamBacklog {
   private static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
@@ -124,7 +120,8 @@ final class StreamBacklog {
     long maxUsedBytes = services.credit().getMemoryBytes() * 7 / 8;
     for (ServedRange demand : demands) {
       long last = Math.min(demand.getLastSequence(), stream.getKnown());
-      for (long sequence = transfers.findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
+      for (long sequence =
+              transfers.findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
           sequence <= last && mayRequest(sequence, maxUsedBytes);
           sequence = transfers.findGap(sequence)) {
         Choice choice =
@@ -195,7 +192,8 @@ final class StreamBacklog {
    * lead only to higher ranks.
    */
   void onDemand(ServedRange demand) {
-    for (OpenRequest request : transfers.listRequests(demand.getNextSequence(), demand.getLastSequence())) {
+    for (OpenRequest request :
+        transfers.listRequests(demand.getNextSequence(), demand.getLastSequence())) {
       Peer owner = request.path.peer();
       if (request.choice.delegated()
           && (owner.equals(demand.getPeer())
@@ -214,7 +212,8 @@ final class StreamBacklog {
         && sequence == stream.getReceived() + 1
         && buffer.findUncovered(sequence) > sequence) {
       // The holder's batch that contains this sequence number starts before it.
-      transfers.dropPrefix(Math.min(buffer.findUncovered(sequence), buffer.findNextStart(sequence)) - 1);
+      transfers.dropPrefix(
+          Math.min(buffer.findUncovered(sequence), buffer.findNextStart(sequence)) - 1);
       pausedUntil = context.getNow() + Timing.REFRESH_INTERVAL_MICROS;
     }
     return entry;
@@ -243,8 +242,8 @@ final class StreamBacklog {
   }
 
   /**
-   * Returns a power of two that covers a batch. The servers of a site align their requests to it, so
-   * that those of the owner are not fragmented.
+   * Returns a power of two that covers a batch. The servers of a site align their requests to it,
+   * so that those of the owner are not fragmented.
    */
   private long computeRequestLength(@Nullable LinkWindow window) {
     long requestBytes =

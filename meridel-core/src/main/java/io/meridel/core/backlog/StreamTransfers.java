@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +42,11 @@ final class StreamTransfers {
   private boolean timedOut;
 
   StreamTransfers(
-      FetchServices services, StreamState stream, RangeBuffer buffer, HolderMap holders, StreamMeter meter) {
+      FetchServices services,
+      StreamState stream,
+      RangeBuffer buffer,
+      HolderMap holders,
+      StreamMeter meter) {
     this.services = services;
     this.context = services.context();
     this.stream = stream;
@@ -126,7 +129,9 @@ final class StreamTransfers {
    */
   void onDependentHeld(Peer link, long sequence) {
     HolderPath path = HolderPath.createDirect(link);
-    if (!link.isResponsive() || services.selector().isPenalized(path) || !holders.recordDependent(path, sequence)) {
+    if (!link.isResponsive()
+        || services.selector().isPenalized(path)
+        || !holders.recordDependent(path, sequence)) {
       return;
     }
     for (OpenRequest request : listRequests(0, sequence)) {
@@ -235,9 +240,23 @@ final class StreamTransfers {
         timedOut |= !request.choice.delegated();
         fail(request, false);
       } else if (isLate(request, roundTripMicros + localDelayMicros) && hasAlternative(request)) {
-        context.logDebug("range " + Ids.format(stream.getId()) + ":" + request.firstSequence + " from " + peer.getInfo().name() + " is late");
+        context.logDebug(
+            "range "
+                + Ids.format(stream.getId())
+                + ":"
+                + request.firstSequence
+                + " from "
+                + peer.getInfo().name()
+                + " is late");
         LatenessDetector detector = services.selector().getDetector(request.choice);
         fail(request, detector.isPathSlow(request, roundTripMicros + localDelayMicros));
+      } else if (request.choice.delegated()
+          && services
+              .selector()
+              .getDetector(request.choice)
+              .isOvertaken(request, roundTripMicros)) {
+        // It waits at a slow owner and not on the link, which the other owners can use meanwhile.
+        services.requests().releaseWindow(request);
       }
     }
   }

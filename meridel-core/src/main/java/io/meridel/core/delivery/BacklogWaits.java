@@ -1,6 +1,5 @@
 package io.meridel.core.delivery;
 
-import java.util.function.Function;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +44,14 @@ public final class BacklogWaits {
 
   private final Map<Reason, Long> microsByReason = new EnumMap<>(Reason.class);
 
-  /** Returns what the next batch of {@code stream} waits for. {@code arrivalReasons} explains a missing one. */
-  static Reason findReason(StreamState stream, DeliveryRule.@Nullable BlockReason blockReason, Function<StreamState, Reason> arrivalReasons) {
+  /**
+   * Returns what the next batch of {@code stream} waits for. {@code arrivalReasons} explains a
+   * missing one.
+   */
+  static Reason findReason(
+      StreamState stream,
+      DeliveryRule.@Nullable BlockReason blockReason,
+      Function<StreamState, Reason> arrivalReasons) {
     long appended = stream.getDeliveryAppended();
     return switch (blockReason) {
       case null ->

@@ -1,6 +1,5 @@
 package io.meridel.core.delivery;
 
-import java.util.function.Function;
 import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Writes delivery records for the batches that the delivery rule releases. */
@@ -62,7 +62,8 @@ public final class Deliverer {
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
   private final BacklogWaits waits = new BacklogWaits();
-  private Function<StreamState, BacklogWaits.Reason> arrivalReasons = _ -> BacklogWaits.Reason.RANGE;
+  private Function<StreamState, BacklogWaits.Reason> arrivalReasons =
+      _ -> BacklogWaits.Reason.RANGE;
   private final Set<StreamState> backlogStreams = new HashSet<>();
   private final StreamChanges changes;
   private int remainingBacklogRunCount;

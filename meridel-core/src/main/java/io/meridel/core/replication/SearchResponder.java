@@ -7,8 +7,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ReplicationFrame;
-import java.util.ArrayDeque;
-import java.util.List;
 
 /** Answers searches. A relayed search is answered over its own path, so it opens no link. */
 final class SearchResponder {
