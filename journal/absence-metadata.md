@@ -50,6 +50,10 @@ With 10,000 active subscriptions, two days are then 17 million records where the
 sessions are examined, and attached ones that are behind. The first idea was to sweep when the floor nears the swept index. That pins a session when nearly all history follows its cursor, so sends would wait for the scan.
 The check of limits listed and sorted all segments. It now does so only if an unfiltered copy exists.
 
+**Flapping.** Five real servers at three sites ran for 4 minutes with a sixth down, links that changed every 1 to 5 s, and six apps with outboxes that moved between sites. A server had 6 streams before, and 13 after both 2 and 4 minutes.
+Tokens stayed at about 140 characters, and no message was lost or repeated. Its heap grew from 14 to 27 MiB, mostly in batch headers and locations, of a log that had not turned over. That was not examined further.
+The p99 within a site was 5 to 7 s. The cores were shared, and one site had no second server while it was cut off, so that figure says little.
+
 ## Open
 
 - **Segments** are the remaining term that grows with traffic: the manifest, `SegmentTable` and the segment summaries. They need merging.

@@ -21,6 +21,6 @@ A log that spill files fill has its scan at the head too, and named nobody. A fu
 
 The test of that found a log 25 KB above its budget of 2 MiB. A spill file was counted only after its write, and took space that free segment files still had. It now reserves its size, and deletes those files first, as a compaction does.
 
-**Result.** The same run delivered all 40,458 messages 17 s after the heal, with six servers and their load on 2 cores.
+**Result.** Three such runs converged 17, 22 and 30 s after the heal, with 38,000 to 51,000 messages. One without the subscriptions took 18 s. Six servers and their load shared 2 busy cores, and the last run had the final rule.
 
 **Tests.** `DurableFullMergeScenarioTest`.

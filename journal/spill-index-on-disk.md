@@ -45,12 +45,14 @@ The reader expands its cursor once for each read, and the disk thread drops what
 
 ## Results
 
-One run each, on the same 2 cores.
+Three servers and their load shared 2 cores, in later runs also with other work.
 
 | Run | 0.3.0 | Now |
 |---|---|---|
-| 500 apps return for 1,000,000 messages of 2 KiB | Two servers crash; 476,429 delivered | All delivered in 12 s |
-| 600,000 small messages of 5,000 offline apps | 446 of 512 MiB pinned, and sends refused | 99 MiB pinned, as at the other servers |
+| 500 apps return for 1,000,000 messages of 2 KiB | Two servers crash; 476,429 delivered | All delivered, in 12 and 18 s. From the log, with no spill file: 6 s. |
+| 10,000 subscriptions return for 2,000,000 messages, with 512 MiB of heap | Not run | All delivered in 119 s |
+| 600,000 small messages of 5,000 offline apps | 446 of 512 MiB pinned, and sends refused | 99 and 102 MiB pinned, and 96 with 400,000 messages |
+| Those apps return | Not run | 539,952 delivered after 92 s |
 
 Tests: `SpillMemoryScenarioTest` and `ChunkFileTest`.
 
@@ -58,4 +60,5 @@ Tests: `SpillMemoryScenarioTest` and `ChunkFileTest`.
 
 - A start reads the index of every spill file, which the old limit had bounded. That is about 60 bytes for each filter and file.
 - A stalled subscriber with views gives up its queued history under memory pressure, and reads it again. For spill files that read fails with `UNAVAILABLE`, and the client attaches again.
-- Readers with the same filter do not share their reads.
+- **A crowd returns slowly**: 17,000 msg/s for 10,000 readers of one filter, and 3,000 to 6,500 for 5,000 readers with one small match in each excerpt. In one profile of the latter, 62% of the samples were on the protocol thread,
+  most of them polling readers and decoding journal records for those that had left the files. 22% read the files, and 15% matched on the I/O thread. Readers of one filter do not share their reads, and each cycle polls every active reader.
