@@ -46,10 +46,14 @@ The missing dependency needed 152 seeds, and the others at most 8.
 The simulator found one real fault, in the single write: rows that were adopted between a discard and its new id went out under number 1 of the old id.
 `OutboxWindow` now takes no row in that state, and checks every row's number. Four further failures were the harness's: a paused relay resumed during the final checks.
 
+After those fixes, 2,800 fresh seeds passed and none failed: 300001..302000 and 400001..400800. `OutboxFaultTest` with 25 rounds delivered 43,496 messages of
+101 workers at all six servers, with 290 repetitions, all from the restored and cloned file. Against servers of 0.3.0, six killed runs of the command in a split delivered 40,501 messages once and in order.
+
 SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
 
 ## Open
 
+- The aim is 10,000 fresh seeds of `bin/simulate --outbox`, which take about 90 minutes of CPU time.
 - The library's rate with an outbox on disk was about 65% on shared cores, below the aim of 70%, and is unmeasured on separate ones. The file only appends, so each page is
   allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
 - A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
