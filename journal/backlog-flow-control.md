@@ -1,5 +1,7 @@
 # Backlog flow control
 
+[Range fetch](range-fetch.md) has replaced much of this.
+
 ## Problem
 
 A merge must fill a link's spare capacity and leave live traffic alone. The first version had one window for each

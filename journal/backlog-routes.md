@@ -1,5 +1,7 @@
 # Routes of a backlog
 
+[Range fetch](range-fetch.md) has replaced much of this.
+
 ## Problem
 
 Site 1 merges with sites 2 and 3 over links of 200 and 50 Mbit/s. That took 1.6 times the limit of both links together. The wide link

@@ -139,7 +139,8 @@ final class StreamTransfers {
       if (!site.equals(link.getInfo().site())
           && !site.equals(context.getSelf().site())
           && context.getAge(request.sentAt) > link.getRoundTrip()
-          && !holders.hasReleased(link, request.firstSequence)) {
+          && holders.listHolders(findFirstAwaited(request)).stream()
+              .anyMatch(holder -> holder.path().equals(path))) {
         cancel(request);
       }
     }

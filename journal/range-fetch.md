@@ -1,0 +1,83 @@
+# Backlog as ranges from many holders
+
+## Problem
+
+[On 320 machines](where-the-time-goes-0.3.0-full-size.md) servers held up to 1.7 million messages that waited for one stream, on hosts that were 26 to 69% busy. Each
+stream's backlog had one path, through up to five relays. A relay passed on only what it had appended, so its own credit, disk and delivery limited its subtree. After a long
+split only the custodians have a chunk, and each chunk cost a search and restarted from a window of 256 KiB.
+
+[Routing](../docs/routing.md#backlog) describes the result. It replaces the designs of [backlog routes](backlog-routes.md), and the sender's windows and the receiver's pool of
+[flow control](backlog-flow-control.md).
+
+## Inside a site
+
+| Option | Verdict |
+|---|---|
+| Keep the tree, and ask a second server when the parent is late | Not built. The gateway still fetches only within its own window, so a slow one must be detected and replaced. |
+| Announce what each server has, and pull from anyone | Not built. All want the same earliest range, so the first server to have it uploads it 22 times, and the announcements grow with the square of the site. |
+| **An owner for each piece, which answers from memory** | Chosen. One hop, no announcements, and relaying does not wait for the owner's disk or delivery. Disagreement about an owner costs only a second wide-area copy. |
+
+Pieces of 0.75 to 12 MiB gave one server three of four streams in `SlowHostScenarioTest`, and it saturated. With 0.75 to 3 MiB its six seeds went from 1.04 to 1.35 times
+the merge of equal hosts to 1.11 to 1.19.
+
+## Who paces the link
+
+The first version kept one `LinkController` at the sender for each pair of servers. That was the wrong guess. With several holders and owners, one stream used up to nine
+flows on one link. Their windows do not converge to equal shares, so the next range sat in a flow of 16 KB while later ranges took the link.
+
+The receiver now has one window for each remote site. It also covers delegated requests, and since all servers of a site request the same ranges, it is the site's window. Senders answer at
+once, so the acknowledgements, the send queues and the yielding of streams with a lead are gone. Simulated, 2 MB/s, 80 ms, one seed:
+
+| | Windows at the senders | At the receiver |
+|---|---|---|
+| Merge with an ideal of 9.1 s | 12.9, 13.5 s | 8.8, 8.8 s |
+| With a slow member | 12.8, 29.6 s | 8.9, 9.0 s |
+| A narrow link beside a wide one, limit 18.2 s | 22.2 s | Passes |
+| A site that returns at half of its link's load | Not in 60 s | Within 25 s |
+
+The ideal charges the live traffic in full, so a run can be slightly below it. Three corrections followed, each from a trace:
+
+| Fault | Change | Effect |
+|---|---|---|
+| On 1 Mbit/s with 600 ms, one batch delays the pings by more than the target | Count only the time that an answer has waited | 63 s or more to 50 s, for a limit of 40 s |
+| With 1.2 s, an eighth of the window was a burst of 150 ms | A request takes 10 ms of the link, and the delay is the minimum over a quarter of the round trip | Over 54 s to 32 s, and 26 s with the row above, for a limit of 20 s |
+| On real processes the window grew to 226 MB with 30 MB in flight | It grows only while half of it is used | Not measured alone |
+
+Tripling the window in each round trip overshot to a queue of 188 to 234 ms in `LinkControllerTest`, so it doubles.
+
+## When a range is late
+
+Lateness is relative to the other requests of the same link, so a slow link causes no second request. Real processes on 4 saturated cores, 2 receivers, one run each:
+
+| Rule | Wide-area bytes over the stored size |
+|---|---|
+| Any overtaken request that is three usual latencies old; its path is avoided for 2 s | 1.20 |
+| Only while delivery waits for it | 1.25 |
+| Also a first penalty of 250 ms, which quadruples | 1.10, 1.09 |
+
+- Failing a request when its peer missed two pings made narrow links repeat a tenth of their bytes. Only a failed link counts now.
+- An owner without memory first refused at once. Two servers at their limits then refused each other, so it now lets the request wait for 500 ms.
+- A slow owner's requests filled the link's window, and the other owners idled until it was found late. An overtaken request now leaves the window. Over eight seeds of
+  `SlowHostScenarioTest`, 1.06 to 1.34 became 0.94 to 1.21. Two usual latencies in place of three gained nothing.
+- An owner sends each arrival to its whole site. Without a limit for each cycle, and with larger requests, the simulated live p99 of that test was 250 to 440 ms.
+  With both it is 80 to 380 ms, against 60 to 160 ms with the trees. The simulator charges each byte to the protocol thread, which real servers do not.
+
+## Faults that the simulator found
+
+| Symptom | Cause |
+|---|---|
+| Each heal of a flapping link fetched pieces several times | Servers took stale forwarded paths as their own, and so blamed the owner for the cut |
+| Messages that no disk had stayed known for ever | A server with a stale path only delegated, and so never learned that it was stale |
+| A site cancelled and repeated one request in each tick | It preferred the site of a waiting live batch, which was no holder |
+| At the end of a backlog a child and its parent waited 0.6 s for each other | The child had returned to the tree, and owned the piece that the parent needed |
+
+## Open
+
+- Nothing ran with more than 5 servers in a site on real processes. `LoadedMergeScenarioTest` with 20 servers converges in 8.5 s for a limit of 8.8 s. A run with 84 servers was
+  stopped after 9 s: its first 3 s delivered nothing, and the backlog then fell at 40% of the possible rate with no late range. The cause was not traced.
+- Each stream that is fetched as ranges is visited in each tick, also behind a cut. Thousands of them were not measured.
+- Requests are planned for each changed stream in each cycle, which took 5.5% of a receiver's protocol thread on 4 cores.
+- A custodian without a link to the owner is reached through the owner's counterpart. That costs the source site a second transfer of those bytes.
+- Repairs still have their own range protocol in `repair`, with `Locate`. They could use this one.
+- A limit on the rate between two sites belongs in the pace of `LinkWindow`. Urgent requests bypass that window.
+- The simulator's link does not come up with a round trip of 3 s, so the longest tested one is 1.2 s.
