@@ -43,6 +43,9 @@ The ideal charges the live traffic in full, so a run can be slightly below it. T
 | With 1.2 s, an eighth of the window was a burst of 150 ms | A request takes 10 ms of the link, and the delay is the minimum over a quarter of the round trip | Over 54 s to 32 s, and 26 s with the row above, for a limit of 20 s |
 | On real processes the window grew to 226 MB with 30 MB in flight | It grows only while half of it is used | Not measured alone |
 
+On real processes with 4 cores, `merge --bandwidth 200Mbit --rtt 80ms --rate 500 --messages 200000` took 1.14 times the link's limit, at a live p99 of 195 ms and 1.00 times the stored bytes.
+With `--flap --messages 120000` it took 1.23 times, at 422 ms and 1.08 times. Each is one run, and 0.3.0 did not run beside it.
+
 Tripling the window in each round trip overshot to a queue of 188 to 234 ms in `LinkControllerTest`, so it doubles.
 
 ## When a range is late
