@@ -79,7 +79,7 @@ Each script that reproduced one with names or the old properties was ported. Unl
 | retained-8 | The release has the hold's token. Without it the hold stays, by design. | `ResendScenarioTest.messageReplacesAHeldValueOnlyWithItsToken` |
 | retained-11 | Numbered MQTT messages with one first token | `RetainedLimitsTest` |
 | mqtt-3, -4, -5, -9, -15 | The new keys | Their earlier tests, with the new keys |
-| mqtt-1, -6, -7, -11, -12, -13, -14, environment-2 | Only their reader of the log needed the new keys.  Not run. | Their earlier tests |
+| mqtt-1, -6, -7, -11, -12, -13, -14, environment-2 | Only their reader of the log needed the new keys. A first run of environment-2 ended without a verdict, when its runner was stopped. | Their earlier tests |
 | operator-5, -6 | Not run. They resend a name of 0.1.0 after the upgrade, which is now refused. | `NamedMarksTest` for the stored rule, `NativeProtocolTest` |
 
 | Expected failure | Fate |
