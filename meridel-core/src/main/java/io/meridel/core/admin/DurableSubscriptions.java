@@ -765,7 +765,8 @@ public final class DurableSubscriptions {
             && local.isSameSubscription(queried)
             && peers.isReady()
             && isKnown(name, queried.getIdentity());
-    // The requester lacks the opening frontiers that a compact cursor relies on.
+    // The requester lacks the opening frontiers that a compact cursor relies on. A full one, whose
+    // query has no id, may have that very cursor and be unable to receive them.
     List<DurableRange> otherRanges =
         DurableRanges.groupByStart(
                 streamCopies(name)
@@ -777,7 +778,12 @@ public final class DurableSubscriptions {
             .filter(
                 range ->
                     !range.skipped().equals(queried.skipped())
-                        || !queried.cursor().covers(range.cursor()))
+                        || !queried
+                            .cursor()
+                            .covers(
+                                query.queryId() == Ids.NONE
+                                    ? streams.expand(range.cursor())
+                                    : range.cursor()))
             .map(range -> new DurableRange(range.skipped(), streams.expand(range.cursor())))
             .toList();
     boolean follows = !deleted && local != null && local.isSameGeneration(queried);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,35 @@ class DurableCursorAheadScenarioTest {
     getSubscriptions(first).delete(NAME, SimulatedDurable.CALLER, () -> {});
 
     simulation.waitUntil("the merge is complete", 30 * SECOND, this::isMerged);
+  }
+
+  @Test
+  void fullServerLearnsWhatARemoteCursorImplies() {
+    createApp("#");
+    Runnable heal = splitSites();
+    publishMessages(first, 60);
+    publishMessages(second, 140);
+    app.moveTo(second).readAndAcknowledge(Integer.MAX_VALUE);
+    heal.run();
+    scenario.runFor(10 * SECOND);
+    assertThat(first.getStatus().acceptingSends()).isFalse();
+    // The new stream implies the messages of the first site, which cannot receive that stream.
+    simulation.getSite(2).forEach(SimulatedServer::kill);
+    simulation.getSite(2).forEach(SimulatedServer::start);
+    scenario.runFor(5 * SECOND);
+    publishMessages(second, 1);
+
+    // The compact cursor of the acknowledgement arrives before any answer with its expansion.
+    Runnable endLoss =
+        scenario.network.dropFrames(
+            (receiver, frame) ->
+                simulation.getSite(1).contains(receiver)
+                    && frame instanceof SubscriptionFrame.CursorAnswer);
+    app.readAndAcknowledge(Integer.MAX_VALUE);
+    scenario.runFor(SECOND);
+    endLoss.run();
+
+    simulation.waitUntil("the merge is complete", 20 * SECOND, this::isMerged);
   }
 
   private void createApp(String filter) {
