@@ -54,7 +54,8 @@ final class GrantWindowTest {
   @Test
   void growsAThousandfoldInAboutOneSecondWhileTheSubscriberIsIdle() {
     runSeconds(1, 1e12);
-    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.8);
+    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.85);
+    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.95);
   }
 
   @Test

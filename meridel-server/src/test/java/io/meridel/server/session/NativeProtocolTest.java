@@ -91,6 +91,21 @@ class NativeProtocolTest {
         .expectFailure(0, ErrorCode.INVALID_REQUEST, "reserved");
   }
 
+  /** Otherwise a user could suppress another user's messages as duplicates. */
+  @Test
+  void equalProducerIdsAreOneProducerOnlyWithinAUser() throws IOException {
+    for (String user :
+        List.of(SessionFixture.RESTRICTED_USER, "", SessionFixture.RESTRICTED_USER)) {
+      RawClient client = RawClient.connect(server, user);
+      client.send(createPublish(1, 1, "crew/1", 1));
+      client.receive(ServerFrame.Stored.class);
+    }
+    List<ProducerId> producers =
+        server.queryNode(
+            node -> node.runs.stream().map(stored -> stored.run().producer()).toList());
+    assertThat(producers.getFirst()).isEqualTo(producers.getLast()).isNotEqualTo(producers.get(1));
+  }
+
   @Test
   void handshakeFailuresNameTheCause() throws IOException {
     ProducerId producer = new ProducerId(1, 1);

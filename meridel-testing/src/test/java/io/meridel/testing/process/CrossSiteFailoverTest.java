@@ -5,17 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.ClientOptions;
+import io.meridel.client.FileOutbox;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,9 +52,19 @@ class CrossSiteFailoverTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
-      value = {"site1; site2; site2-1", "site1-1,site2-1; site1-2,site2-2; site1-2"})
+      value = {
+        "site1; site2; site2-1; false",
+        "site1; site2; site2-1; true",
+        "site1-1,site2-1; site1-2,site2-2; site1-2; false",
+        "site1-1,site2-1; site1-2,site2-2; site1-2; true"
+      })
   void deletionRemovesAHoldThatTheFailedServerHadReported(
-      String firstSide, String secondSide, String nextServer) throws IOException {
+      String firstSide,
+      String secondSide,
+      String nextServer,
+      boolean usesOutbox,
+      @TempDir Path directory)
+      throws IOException {
     LocalCluster cluster = harness.start(2, 2);
     cluster.changeNetwork(network -> network.cut(firstSide, secondSide));
     cluster.waitForView(firstSide, ProcessCluster.TIMEOUT);
@@ -59,23 +72,26 @@ class CrossSiteFailoverTest {
         harness
             .connectClient(harness.createClientOptions("site1-1"))
             .publish(OutgoingMessage.of("track/17", "hold".getBytes(UTF_8)).withRetain()));
-    MeridelClient client =
-        harness.connectClient(
-            harness
-                .createClientOptions("site1-1," + nextServer)
-                .setFailoverTimeout(ProcessCluster.TIMEOUT));
-    // This answer follows the frontier for which the client asks when it connects.
-    client.getStatus().join();
-    cluster.pauseServers("site1-1");
+    ClientOptions options =
+        harness
+            .createClientOptions("site1-1," + nextServer)
+            .setFailoverTimeout(ProcessCluster.TIMEOUT);
+    try (FileOutbox outbox = FileOutbox.open(directory.resolve("outbox"));
+        MeridelClient client =
+            MeridelClient.connect(usesOutbox ? options.setOutbox(outbox) : options)) {
+      // This answer follows the frontier for which the client asks when it connects.
+      client.getStatus().join();
+      cluster.pauseServers("site1-1");
 
-    CompletableFuture<PublishOutcome> release =
-        client.publish(OutgoingMessage.createDeletion("track/17"));
-    cluster.killServers("site1-1");
+      CompletableFuture<PublishOutcome> release =
+          client.publish(OutgoingMessage.createDeletion("track/17"));
+      cluster.killServers("site1-1");
 
-    assertStored(release);
-    cluster.startServers("site1-1");
-    healAndAssertOrder(cluster, "");
-    assertThat(client.getRetainedState("track/17").messages()).isEmpty();
+      assertStored(release);
+      cluster.startServers("site1-1");
+      healAndAssertOrder(cluster, "");
+      assertThat(client.getRetainedState("track/17").messages()).isEmpty();
+    }
   }
 
   /** The first server stays up. If it has given its frontier, it delivers a copy of the release. */

@@ -21,12 +21,19 @@ class SlowSubscriberTest {
   @RegisterExtension final ProcessCluster harness = new ProcessCluster();
 
   @Test
+  void onlySubscriberMissesNothingIfItsServerIsKilledInAMergeAtFullRate() throws IOException {
+    LocalCluster cluster = startClusterWithLargeSourceLogs();
+    BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 16 << 10);
+    load.addReader("site2-1,site2-2", false);
+    cluster.changeNetwork(network -> network.cut("site1", "site2"));
+    load.publishBytes(10 * BUDGET_BYTES);
+
+    healAndKillServer(cluster, load, 2);
+  }
+
+  @Test
   void subscriberOfServerThatIsKilledInAMergeOfTenBudgetsMissesNothing() throws IOException {
-    LocalCluster cluster = harness.start(RetentionTest.createSpec(2, 3));
-    Operator operator = new Operator(cluster);
-    for (String source : List.of("site1-1", "site1-2", "site1-3")) {
-      operator.run(source, "log set-budget 1GiB");
-    }
+    LocalCluster cluster = startClusterWithLargeSourceLogs();
     BulkLoad load = new BulkLoad(harness, List.of("site1-1"), 16 << 10);
     load.addReader("site2-1,site2-2", false);
     // Its cursor advances only with progress events.
@@ -40,14 +47,8 @@ class SlowSubscriberTest {
     // The merge ignores the slower of the two subscribers, which stays live only at a modest rate.
     cluster.changeNetwork(
         network -> network.changeLinks("site1", "site2", link -> link.withBandwidth(80_000_000)));
-    cluster.changeNetwork(network -> network.heal("site1", "site2"));
-    waitUntil(
-        "six budgets are merged",
-        () -> countDelivered(cluster, "site2-1") > load.getStoredCount() * 6 / 10);
-    cluster.killServers("site2-1");
+    healAndKillServer(cluster, load, 6);
 
-    assertThat(countDelivered(cluster, "site2-2")).isLessThan(load.getStoredCount());
-    load.checkHistory();
     MeridelClient publisher = harness.connectClient(harness.createClientOptions("site2-3"));
     var _ = publisher.publish("quiet", "last".getBytes(StandardCharsets.UTF_8));
     assertThat(quiet.awaitEvents(1)).containsExactly("last");
@@ -81,6 +82,31 @@ class SlowSubscriberTest {
     } finally {
       resumed.complete(true);
     }
+  }
+
+  private LocalCluster startClusterWithLargeSourceLogs() throws IOException {
+    LocalCluster cluster = harness.start(RetentionTest.createSpec(2, 3));
+    Operator operator = new Operator(cluster);
+    for (String source : List.of("site1-1", "site1-2", "site1-3")) {
+      operator.run(source, "log set-budget 1GiB");
+    }
+    return cluster;
+  }
+
+  /**
+   * Kills site2-1 after {@code mergedBudgetCount} of ten budgets, and checks the readers of {@code
+   * load}.
+   */
+  private static void healAndKillServer(LocalCluster cluster, BulkLoad load, int mergedBudgetCount)
+      throws IOException {
+    cluster.changeNetwork(network -> network.heal("site1", "site2"));
+    waitUntil(
+        mergedBudgetCount + " budgets are merged",
+        () -> countDelivered(cluster, "site2-1") > load.getStoredCount() * mergedBudgetCount / 10);
+    cluster.killServers("site2-1");
+
+    assertThat(countDelivered(cluster, "site2-2")).isLessThan(load.getStoredCount());
+    load.checkHistory();
   }
 
   private static long countDelivered(LocalCluster cluster, String server) {

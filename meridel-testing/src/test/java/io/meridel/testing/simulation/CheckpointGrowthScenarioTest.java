@@ -43,9 +43,7 @@ class CheckpointGrowthScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "K19",
-      message = "site1-[13] (has \\d+ bytes, more than its budget|refuses sends with only)")
+  @ExpectedFailure(bug = "K19", message = "site1-[13] has \\d+ bytes, more than its budget")
   void stateFromAServerWithMoreSpaceStaysWithinBudget() {
     SimulatedServer large = scenario.getServer("site1-2");
     large.raiseBudget(16 << 20);

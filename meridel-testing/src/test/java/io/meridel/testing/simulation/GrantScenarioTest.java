@@ -9,7 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * The rate at which a server of site 1 grants the backlog of site 2 follows the only subscriber.
+ * The rate at which a server of site 1 grants the backlog of site 2 follows the only subscriber of
+ * that site.
  */
 class GrantScenarioTest {
   @Test
@@ -137,7 +138,10 @@ class GrantScenarioTest {
     final Runnable heal;
 
     Split(Settings settings) {
-      scenario = new Scenario(settings, candidate -> candidate.getName().equals("site1-1"));
+      scenario =
+          new Scenario(
+              settings,
+              candidate -> candidate.getSiteIndex() > 0 || candidate.getName().equals("site1-1"));
       simulation = scenario.simulation;
       origin = scenario.getServer("site2-1");
       server = scenario.getServer("site1-1");

@@ -10,6 +10,7 @@ import io.meridel.core.NodeStatus;
 import io.meridel.core.Subscription;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,7 +93,7 @@ class HistoryScenarioTest {
     List<SimulatedServer> site = simulation.getSite(2);
     SimulatedSubscriber moving = simulation.addSubscriber(site.getFirst(), false);
     // A merge waits for no single subscriber, so all are slow.
-    scenario.getSubscribers(site).forEach(subscriber -> subscriber.setMessagesPerSecond(250));
+    scenario.getSubscribers(site).forEach(subscriber -> subscriber.setMessagesPerSecond(300));
     moving.setMessagesPerSecond(300);
     Runnable heal = scenario.isolate(site);
     publishBudgets(scenario, List.of(scenario.getServer("site1-1")), 3, 4 * SECOND);
@@ -229,6 +230,23 @@ class HistoryScenarioTest {
     assertThat(waits).singleElement().matches(wait -> !wait.permanent());
     waiting.close();
     scenario.finish();
+  }
+
+  /** These clients cannot follow the advice to move, like MQTT clients without meridel-move. */
+  @Test
+  @ExpectedFailure(bug = "K7", message = "P6: ")
+  void slowSubscriberDelaysNoOtherAtItsServer() {
+    Scenario scenario = new Scenario(Settings.createUniform(1, 3).limitBudget(BUDGET_BYTES));
+    SimulatedServer server = scenario.getServer("site1-1");
+    SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
+    slow.setMessagesPerSecond(5);
+    SimulatedClient client = scenario.startTraffic(server, 200, 1, PAYLOAD_BYTES);
+
+    Scenario.Interval interval = scenario.runFor(6 * SECOND);
+    slow.setMessagesPerSecond(100_000);
+    scenario.finish();
+
+    scenario.checkLatency(List.of(client), List.of(scenario.getSubscriber(server)), interval, 1000);
   }
 
   @Test

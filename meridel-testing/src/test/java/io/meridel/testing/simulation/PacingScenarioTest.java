@@ -21,7 +21,7 @@ class PacingScenarioTest {
   void subscriberThatStallsDuringMergeBecomesLiveAgain() {
     Scenario scenario =
         new Scenario(
-            Settings.createUniform(2, 2), candidate -> candidate.getName().equals("site1-1"));
+            Settings.createUniform(2, 2), candidate -> !candidate.getName().equals("site1-2"));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber subscriber = scenario.getSubscriber(server);
     subscriber.setMessagesPerSecond(1000);
