@@ -8,23 +8,27 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients leave a server that lags or is full, as the Java client does on its advice. */
 class ClientMoveScenarioTest {
   private static final long ADVICE_INTERVAL_MICROS = 500 * MILLISECOND;
 
-  @Test
-  void slowSubscriberDelaysNoOtherClientOfItsServer() {
-    Scenario scenario = new Scenario(Settings.createUniform(1, 5).limitBudget(2 << 20));
+  /** With three servers at 200 messages a second, the backlog fills the other logs (K7). */
+  @ParameterizedTest
+  @CsvSource({"5, 50, 16", "5, 200, 6", "3, 50, 16"})
+  void slowSubscriberDelaysNoOtherClientOfItsServer(int serverCount, int messagesPerSecond, int durationSeconds) {
+    Scenario scenario = new Scenario(Settings.createUniform(1, serverCount).limitBudget(2 << 20));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
     slow.setMessagesPerSecond(5);
     SimulatedSubscriber subscriber = scenario.getSubscriber(server);
-    SimulatedClient client = scenario.startTraffic(server, 50, 1, 4000);
+    SimulatedClient client = scenario.startTraffic(server, messagesPerSecond, 1, 4000);
     followAdvice(scenario, subscriber::getServer, subscriber::moveTo);
     followAdvice(scenario, client::getServer, client::moveTo);
 
-    Scenario.Interval interval = scenario.runFor(16 * SECOND);
+    Scenario.Interval interval = scenario.runFor(durationSeconds * SECOND);
 
     assertThat(server.getStatus().refusalReason()).isEqualTo("budget_full");
     slow.setMessagesPerSecond(100_000);
