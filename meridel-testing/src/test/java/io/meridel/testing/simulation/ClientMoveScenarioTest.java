@@ -18,7 +18,8 @@ class ClientMoveScenarioTest {
   /** With three servers at 200 messages a second, the backlog fills the other logs (K7). */
   @ParameterizedTest
   @CsvSource({"5, 50, 16", "5, 200, 6", "3, 50, 16"})
-  void slowSubscriberDelaysNoOtherClientOfItsServer(int serverCount, int messagesPerSecond, int durationSeconds) {
+  void slowSubscriberDelaysNoOtherClientOfItsServer(
+      int serverCount, int messagesPerSecond, int durationSeconds) {
     Scenario scenario = new Scenario(Settings.createUniform(1, serverCount).limitBudget(2 << 20));
     SimulatedServer server = scenario.getServer("site1-1");
     SimulatedSubscriber slow = scenario.simulation.addSubscriber(server, false);
