@@ -67,6 +67,11 @@ final class JdbcOutboxStore implements OutboxStore, Closeable {
     return store;
   }
 
+  /** Returns a store on the same tables with a connection of its own. The caller closes it. */
+  JdbcOutboxStore createReader() {
+    return new JdbcOutboxStore(dataSource, name);
+  }
+
   private int createTables(Connection connection) throws SQLException {
     executeUpdate(
         connection,

@@ -44,13 +44,18 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
    */
   public abstract void enqueue(OutgoingMessage message) throws IOException;
 
-  /** Returns the number of messages that have no outcome. */
+  /** Returns the number of committed messages that have no outcome. */
   public final long getPendingCount() throws IOException {
-    OutboxStore.Snapshot snapshot = getStore().readSnapshot();
+    OutboxStore.Snapshot snapshot = readAppSnapshot();
     return snapshot.lastPosition() - snapshot.state().progress().position();
   }
 
   abstract OutboxStore getStore();
+
+  /** Reads the store for an app's thread, which may be in a transaction that has enqueued. */
+  OutboxStore.Snapshot readAppSnapshot() throws IOException {
+    return getStore().readSnapshot();
+  }
 
   /** Returns the longest interval at which a relay must look for other processes' changes. */
   abstract long getMaxPollMillis();

@@ -40,6 +40,7 @@ class JdbcOutboxTest {
         checkTakeover(url, prefix + "_takeover");
         checkDamage(url, prefix + "_damage");
       }
+      checkCountInTransaction(postgres.getUrl(), "counted");
       checkLostConnection(postgres.getUrl(), "lost");
     }
     checkLockedDatabase(sqlite, "locked");
@@ -128,6 +129,29 @@ class JdbcOutboxTest {
     assertPayloads(payloads, "first", "hold", "release");
     queryRows(url, "DROP TABLE " + name + "_state");
     assertThatThrownBy(() -> openOutbox(url, name)).hasMessageContaining("cannot read outbox");
+  }
+
+  private static void checkCountInTransaction(String url, String name) throws Exception {
+    try (JdbcOutbox outbox = openOutbox(url, name);
+        Connection connection = OutboxApp.createDataSource(url).getConnection()) {
+      outbox.enqueue(createMessage(name, "committed"));
+      connection.setAutoCommit(false);
+      outbox.enqueue(connection, createMessage(name, "locks the counter"));
+      FutureTask<Object> waiter =
+          new FutureTask<>(
+              () -> {
+                outbox.enqueue(createMessage(name, "waits for the counter"));
+                return name;
+              });
+      Thread.ofPlatform().start(waiter);
+      waitUntil("an enqueue waits for the counter", () -> !queryRows(url, "SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+      FutureTask<Long> pendingCount = new FutureTask<>(outbox::getPendingCount);
+      Thread.ofPlatform().start(pendingCount);
+      assertThat(pendingCount).succeedsWithin(TIMEOUT).isEqualTo(1L);
+      connection.commit();
+      assertThat(waiter).succeedsWithin(TIMEOUT);
+      assertThat(outbox.getPendingCount()).isEqualTo(3);
+    }
   }
 
   private void checkLostConnection(String url, String name) throws Exception {
