@@ -11,7 +11,8 @@ import javax.sql.DataSource;
 /**
  * An outbox in three tables of the app's PostgreSQL or SQLite database, so that a message is
  * published if and only if its transaction commits. Several processes may share it; one of their
- * clients sends at a time. It keeps one connection of the data source, and {@link #getPendingCount} borrows another.
+ * clients sends at a time. It keeps one connection of the data source, and {@link #getPendingCount}
+ * borrows another.
  */
 public final class JdbcOutbox extends Outbox {
   private static final long MAX_POLL_MILLIS = 200;

@@ -144,7 +144,9 @@ class JdbcOutboxTest {
                 return name;
               });
       Thread.ofPlatform().start(waiter);
-      waitUntil("an enqueue waits for the counter", () -> !queryRows(url, "SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+      waitUntil(
+          "an enqueue waits for the counter",
+          () -> !queryRows(url, "SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
       FutureTask<Long> pendingCount = new FutureTask<>(outbox::getPendingCount);
       Thread.ofPlatform().start(pendingCount);
       assertThat(pendingCount).succeedsWithin(TIMEOUT).isEqualTo(1L);
