@@ -69,3 +69,47 @@ read, check, relay and write these bytes carried 5 million msg/s.
 The whole machine used about 15 of its 32 cores. The means include the seconds without a delivery: after the ramp the protocol thread and the matcher are each about 80% busy, and
 the subscribers' lag then paces the merge. So the time goes to two serial threads and to a start of 4 s, which alone is longer than the limit. There is no tail with two receivers. Chunks at
 custodians cost 7% here, which is less than the runs differ: the guess that the search for each chunk is the lowest limit was wrong at this rate.
+
+## With range fetch, the bulk path and the new matcher
+
+The same command on b55b93bd, alternating with 0.3.0 on one machine. Both have heaps of 8 GiB here, which lowered 0.3.0's collector from 0.4 to 0.2 cores for a million. Each variant ran once. The limit is again 2.4 s.
+
+| | 0.3.0 | b55b93bd | TLS | Disk, generated | A subscriber to everything |
+|---|---|---|---|---|---|
+| Thousand msg/s | 488, 652, 714 | 1,305, 1,263, 1,319 | 1,225 | 1,291 | 805 |
+| Seconds at the first and the last receiver | 24.6, 18.4, 16.8; at most 0.1 apart | 9.2, 9.5, 9.1; at most 0.1 apart | 9.8 | 9.3 | 11.4 and 14.9 |
+| Times the limit | 10, 7.7, 7.0 | 3.8, 4.0, 3.8 | 4.1 | 3.9 | 6.2 |
+| Seconds to 80% of the median rate | 4.6, 3.4, 3.5 | 2.7, 2.4, 2.7 | 3.4 | 2.6 | 3.0 |
+| Live p50, ms | 68, 49, 51 | 45, 45, 44 | 45 | 46 | 54 |
+| Live p99, ms | 338, 477, 446 | 475, 479, 313 | 399 | 438 | 3,555 |
+| **Cores of the first receiver** | 3.18, 3.55, 3.59 | 4.41, 4.56, 4.32 | 4.83 | 4.22 | 4.12 |
+| In the kernel | 1.54, 1.02, 1.05 | 1.33, 1.46, 1.24 | 1.24 | 1.04 | 1.36 |
+| Threads that waited for a core | 1.04, 1.27, 1.29 | 1.42, 1.46, 1.35 | 1.56 | 1.49 | 1.61 |
+| Protocol thread busy | 0.53, 0.70, 0.70 | 0.81, 0.82, 0.82 | 0.79 | 0.82 | 0.77 |
+| **Its cores for a million msg/s** | 6.51, 5.44, 5.03 | 3.38, 3.61, 3.27 | 3.95 | 3.27 | 5.12 |
+| Protocol thread | 1.08, 1.07, 0.98 | 0.62, 0.65, 0.62 | 0.65 | 0.63 | 0.95 |
+| Peer sockets | 1.22, 0.94, 0.87 | 0.62, 0.72, 0.63 | 1.13 | 0.63 | 0.66 |
+| Matcher | 1.06, 1.09, 1.06 | 0.29, 0.30, 0.30 | 0.31 | 0.26 | 0.33 |
+| Decompression beside it | | 0.38, 0.40, 0.35 | 0.38 | 0.42 | 0.41 |
+| Client sockets | 0.69, 0.46, 0.44 | 0.21, 0.19, 0.17 | 0.26 | 0.20 | 0.87 |
+| Reading what was just written | 0.21, 0.45, 0.41 | Under 0.06 | Under 0.06 | Under 0.06 | 0.37 |
+| Writing, allocating and checkpoints | 1.26, 0.47, 0.42 | 0.49, 0.47, 0.41 | 0.39 | 0.37 | 0.44 |
+| Garbage collector | 0.31, 0.24, 0.20 | 0.11, 0.16, 0.13 | 0.14 | 0.14 | 0.23 |
+| Compiler | 0.37, 0.30, 0.31 | 0.28, 0.29, 0.27 | 0.31 | 0.27 | 0.37 |
+
+The protocol thread is now full once the ramp has ended, and the machine is half idle. The last receiver in the last column is the one with the subscriber to everything. Six runs of 30 million generated
+messages, on the earlier c3323626, gave 1.13 to 1.54 million msg/s on 2.6 to 4.0 cores for a million.
+
+**A billion messages** ran once, on 141c290e. The minutes delivered 58, 48, 73, 90, 82, 80, 91, 81, 86, 93 and 77 million, so 860 million after 660 s. The run's own time limit then ended it, before
+its report: there is no live latency and no final count. The cores waited 2,375 s for the hypervisor beside 11,488 s of work. The checkers, which end a run at the first wrong message, found none. The lowest heap after a collection in each full minute from the second on was
+442 to 487 MB at one receiver. At the other it rose from 302 to 453 MB in the first 7 minutes, and stayed there. The longest pause was 131 ms.
+
+The checker of a subscriber to everything also found a real defect in an unreleased build: a frame on a stripe shifted the batches by one (f380210c).
+
+## Open
+
+- 4 million msg/s needs a protocol thread that is three times cheaper for a batch. Its profile is flat: delivery 14%, of which marks half; retention 11%; subscriptions 7%; appending 6%; ticks 19% on a slow machine.
+- The filtered subscribers cost about 0.7 cores for a million, of which decompression is 0.5. So 1 core for a million is out of reach in this scenario without smaller compression frames.
+- The live p99 of 313 to 479 ms was not traced. It is no better than that of 0.3.0.
+- The default size of 40 million stored messages has been prepared, but no such merge has run to its end. Repeat the billion with a `--timeout` of 20 minutes.
+- All figures have 5,000 live msg/s. The railway's 150,000 take more of the protocol thread.
