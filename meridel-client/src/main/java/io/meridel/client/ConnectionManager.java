@@ -41,6 +41,7 @@ final class ConnectionManager {
   /** The reason of a close after which the next connection goes to the same server. */
   static final String PRODUCER_CHANGED = "the outbox continues under another producer id";
 
+  private static final String RESPONSE_TIMEOUT = "timeout waiting for a response";
   private static final System.Logger LOGGER = System.getLogger(ConnectionManager.class.getName());
   private static final long MIN_RECONNECT_MILLIS = 20;
   private static final long MAX_RECONNECT_MILLIS = 500;
@@ -169,9 +170,7 @@ final class ConnectionManager {
         connection.send(new ClientFrame.Ping());
       } else if (action == FailureDetector.Action.DISCONNECT) {
         connection.close(
-            stalled && established
-                ? "timeout waiting for an acknowledgement"
-                : "timeout waiting for a response");
+            stalled && established ? "timeout waiting for an acknowledgement" : RESPONSE_TIMEOUT);
       }
     }
   }
@@ -305,6 +304,9 @@ final class ConnectionManager {
       Throwable cause = e.getCause() instanceof CertificateException rejection ? rejection : e;
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       String reason = attempt == null ? message : attempt.close(message);
+      if (driver == null && reason.equals(RESPONSE_TIMEOUT)) {
+        exchanges.onHandshakeTimeout();
+      }
       ErrorCode code = classifyError(e);
       if (CONFIGURATION_ERRORS.contains(code)) {
         firstWelcome.completeExceptionally(new MeridelException(code, server + ": " + reason, e));

@@ -19,6 +19,8 @@ final class ExchangeTable {
 
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
+  private static final int MAX_HANDSHAKE_RETRY_COUNT = 3;
+
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private @Nullable Connection connection;
   private long lastId;
@@ -29,6 +31,9 @@ final class ExchangeTable {
    * connection. A server with a new disk has less history than the others, so each gets a turn.
    */
   private final Map<Long, Integer> trimCountsById = new HashMap<>();
+
+  /** How many more handshake timeouts reset the trim count of each started subscription. */
+  private final Map<Long, Integer> handshakeRetriesById = new HashMap<>();
 
   /** Why the present server has declined an exchange that another server may accept. */
   private final Map<Long, String> reasonsByDeclinedId = new LinkedHashMap<>();
@@ -109,6 +114,21 @@ final class ExchangeTable {
     exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
   }
 
+  /**
+   * Restarts the search of each trimmed subscription. The unresponsive server may have its history,
+   * and a second reply of another server must not count for it.
+   */
+  synchronized void onHandshakeTimeout() {
+    handshakeRetriesById.replaceAll(
+        (id, retryCount) -> {
+          if (retryCount == 0 || trimCountsById.getOrDefault(id, 0) == 0) {
+            return retryCount;
+          }
+          trimCountsById.put(id, 0);
+          return retryCount - 1;
+        });
+  }
+
   /** Returns why an exchange needs a new connection, or null if none does or it must wait. */
   synchronized @Nullable String getUnavailableReason() {
     return reasonsByDeclinedId.isEmpty() || isMoveBlocked()
@@ -163,7 +183,12 @@ final class ExchangeTable {
       return;
     }
     if (reply instanceof ServerFrame.SubscriptionEvent) {
-      trimCountsById.remove(reply.id());
+      if (trimCountsById.remove(reply.id()) != null) {
+        handshakeRetriesById.put(reply.id(), MAX_HANDSHAKE_RETRY_COUNT);
+      }
+    } else if (reply instanceof ServerFrame.Subscribed
+        || reply instanceof ServerFrame.SubscribedAfterGap) {
+      handshakeRetriesById.putIfAbsent(reply.id(), MAX_HANDSHAKE_RETRY_COUNT);
     }
     if (reply instanceof ServerFrame.Failure failure) {
       if ((failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable())
@@ -184,6 +209,7 @@ final class ExchangeTable {
 
   private boolean removeExchange(long id) {
     trimCountsById.remove(id);
+    handshakeRetriesById.remove(id);
     reasonsByDeclinedId.remove(id);
     return exchanges.remove(id) != null;
   }

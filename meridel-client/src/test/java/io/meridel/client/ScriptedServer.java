@@ -57,6 +57,10 @@ final class ScriptedServer implements AutoCloseable {
     silent = true;
   }
 
+  void resumeResponding() {
+    silent = false;
+  }
+
   <T extends ClientFrame> T takeFrame(Class<T> type) throws InterruptedException {
     return type.cast(frames.take());
   }

@@ -212,6 +212,46 @@ class SubscribingTest {
   }
 
   @Test
+  void aTrimmedResumptionRetriesAnUnresponsiveServer() throws Exception {
+    try (ScriptedServer first = new ScriptedServer();
+        ScriptedServer second = new ScriptedServer();
+        MeridelClient moving =
+            MeridelClient.connect(first.getAddress() + "," + second.getAddress())) {
+      CompletableFuture<Object> result = new CompletableFuture<>();
+      SubscriptionListener listener =
+          new SubscriptionListener() {
+            @Override
+            public void onMessage(Message message) {
+              result.complete(message);
+            }
+
+            @Override
+            public void onError(MeridelException error) {
+              result.complete(error.getCode());
+            }
+          };
+      CompletableFuture<ClientSubscription> opened =
+          CompletableFuture.supplyAsync(
+              () -> moving.subscribe(new SubscriptionOptions(), listener));
+      long id = first.takeFrame(ClientFrame.Subscribe.class).id();
+      first.sendFrame(new ServerFrame.Subscribed(id, START));
+      opened.get();
+      first.stopResponding();
+      first.closeConnection();
+
+      second.takeFrame(ClientFrame.Subscribe.class);
+      second.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"));
+      second.takeFrame(ClientFrame.Subscribe.class);
+      first.resumeResponding();
+      second.sendFrame(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"));
+
+      assertThat(first.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+      first.sendFrame(createDelivery(id, Frontier.EMPTY));
+      assertThat(result.get()).isInstanceOf(Message.class);
+    }
+  }
+
+  @Test
   void aNewSubscriptionContinuesAtAServerThatHasItsMessages() throws Exception {
     try (ScriptedServer first = new ScriptedServer();
         ScriptedServer second = new ScriptedServer();
