@@ -354,13 +354,13 @@ public final class OutboxRelay {
   }
 
   private void deactivate() {
+    // An inactive relay also queries, for its submissions.
+    dependencies.resetPosition();
     if (active) {
       active = false;
       ownsVersion = false;
       ownsProducer = false;
       discard = null;
-
-      dependencies.resetPosition();
       window.dropRuns();
       requestSnapshot();
       listener.onReplaced();
