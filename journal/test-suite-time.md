@@ -27,7 +27,10 @@ A profile of the simulations showed half of their CPU time in C2. CPU time of al
 |---|---|
 | G1, default compilers | 587 s |
 | Serial collector, C1 only | 725 s |
-| Serial collector, C2 with less inlining (chosen) | 398 s |
+| Serial collector, C2 with less inlining | 398 s |
+
+That was on 2 cores. On 32, with a simulation on each, the serial collector stopped all of them for 638 of 1,029 s, so the module now uses the parallel one.
+A parallel search for the seed of each disabled rule first ran one seed for each core, also for rules that the first seed shows. It now starts with 20 in sequence.
 
 The servers' profile is flat. A short-lived server uses 3.7 to 4.5 s with the class-data archive, and an idle one about 7%
 of a core. Less C1 inlining, other compile thresholds, native reflection and huge pages gave 3.7 to 4.9 s, which is

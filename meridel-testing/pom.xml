@@ -10,7 +10,7 @@
   <description>The simulator and the process-level fault tests</description>
 
   <properties>
-    <meridel.testJvmOptions>-XX:+UseSerialGC -Xmn256m -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
+    <meridel.testJvmOptions>-XX:+UseParallelGC -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
   </properties>
 
   <dependencies>

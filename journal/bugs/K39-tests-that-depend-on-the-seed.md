@@ -24,7 +24,7 @@ These pass at their own seed. None of their failures lost or misordered a messag
 
 | Test | Failed seeds | Cause |
 |---|---|---|
-| `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 2 of 6, with ratios of 1.27 and 1.34 | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
+| `slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers` | 2 of 6, with ratios of 1.27 and 1.34. With range fetch 2 of 40, seeds 41 and 43, so the search starts at 41. | The slow hosts are ejected within 1 s. The other four of a site then relay for five, and their processors limit the merge, so the ratio is probably near the test's limit of 5/4 by construction. |
 | `degradedServerLosesItsRolesAndSlowsNobody`, with jitter | 3 of 32 | The degraded server was a gateway in 6 samples with a link, where 3 are allowed. They came from three short contacts with its site. It keeps a remote parent for at least 1 s, and such a contact is shorter. Only its own copy is affected. |
 | `absentServerCatchesUpInsideItsOwnSite` | 3 of 24 | Hashing [11 chunks to four servers](../exact-accounting.md#third-copies-in-a-site-with-an-absent-server) can exceed a quota. Third copies are best effort. |
 

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Each protocol rule is needed, and the checks notice its absence. */
 class DisabledRuleTest {
   private static final int MAX_SEED = 5000;
+
+  /** Most rules are needed in one of so many seeds, and a parallel search runs one for each core. */
+  private static final int SEQUENTIAL_SEED_COUNT = 20;
 
   /**
    * A new rule is covered by default. The excluded ones have scripts, below or in the scenarios of
@@ -51,10 +55,12 @@ class DisabledRuleTest {
       })
   @Tag("long")
   void someSeedViolatesPromiseOnlyWithoutRule(Rule rule) {
+    LongPredicate violates = seed -> violatesPromiseOnlyWithout(rule, seed);
     assertThat(
-            LongStream.rangeClosed(1, MAX_SEED)
-                .parallel()
-                .anyMatch(seed -> violatesPromiseOnlyWithout(rule, seed)))
+            LongStream.rangeClosed(1, SEQUENTIAL_SEED_COUNT).anyMatch(violates)
+                || LongStream.rangeClosed(SEQUENTIAL_SEED_COUNT + 1, MAX_SEED)
+                    .parallel()
+                    .anyMatch(violates))
         .as("a seed up to %d violates a promise without %s", MAX_SEED, rule)
         .isTrue();
   }

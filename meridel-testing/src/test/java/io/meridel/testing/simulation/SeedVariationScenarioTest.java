@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Scenarios that pass at their own seed and miss a limit at a tenth or more of the others. A change
+ * Scenarios that pass at their own seed and miss a limit at some of the others. A change
  * of the protocol moves the failures, so each test searches from a seed that has failed before.
  */
 @Tag("long")
@@ -42,7 +42,7 @@ class SeedVariationScenarioTest {
   @ExpectedFailure(bug = "K39", message = MERGE_TIME_FAILURE)
   void slowHostsDoNotDelayTheMergeAtAnySeed() {
     checkSeeds(
-        4,
+        41,
         MERGE_TIME_FAILURE,
         () ->
             new SlowHostScenarioTest().slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers());
