@@ -49,6 +49,9 @@ The simulator found one real fault, in the single write: rows that were adopted 
 After those fixes, 2,800 fresh seeds passed and none failed: 300001..302000 and 400001..400800. `OutboxFaultTest` with 25 rounds delivered 43,496 messages of
 101 workers at all six servers, with 290 repetitions, all from the restored and cloned file. Against servers of 0.3.0, six killed runs of the command in a split delivered 40,501 messages once and in order.
 
+Seeds 500001..507200 then had one failure, 502206, whose outbox never drained. An inactive relay had queried the dependencies up to position 353, and a restore lowered the store's last
+position to 187. Only an active relay forgot its queried position, so every later write was rejected. `OutboxRelayTest` fails without the fix.
+
 SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
 
 ## Open
