@@ -107,6 +107,11 @@ public final class OutboxDependencies {
     frontier = frontier.subtract(assignment.dependency());
   }
 
+  /** Undoes {@link #removeAssigned} for a discarded message, which no later one follows. */
+  void restoreAssigned(Frontier dependency) {
+    frontier = frontier.join(dependency);
+  }
+
   /** Forgets the positions, which a restored store gives to other messages. */
   void resetPosition() {
     generation++;

@@ -437,8 +437,9 @@ public final class OutboxRelay {
 
   private OutboxState skipMessage(long position) {
     Progress confirmed = window.getConfirmed();
+    dependencies.restoreAssigned(state.getDependency(position));
     return state
-        .withProgress(new Progress(position, confirmed.token(), confirmed.retainedToken()))
+        .withDiscard(new Progress(position, confirmed.token(), confirmed.retainedToken()))
         .withProducer(takeFreshProducer(), user);
   }
 

@@ -75,6 +75,22 @@ public record OutboxState(Progress progress, Producer producer, List<Assignment>
         assignments.stream().filter(open -> open.lastPosition > newProgress.position).toList());
   }
 
+  /**
+   * Passes over the message at the position of {@code newProgress}. An assignment omits what the
+   * earlier ones depend on, and no outcome implies this one's dependency, so the next one takes it.
+   */
+  OutboxState withDiscard(Progress newProgress) {
+    List<Assignment> remaining = new ArrayList<>(withProgress(newProgress).assignments);
+    if (!remaining.isEmpty()) {
+      Assignment next = remaining.get(0);
+      remaining.set(
+          0,
+          new Assignment(
+              next.lastPosition, next.dependency.join(getDependency(newProgress.position))));
+    }
+    return new OutboxState(newProgress, producer, List.copyOf(remaining));
+  }
+
   /** Numbers the messages without an outcome from 1, under {@code id}. */
   OutboxState withProducer(ProducerId id, String user) {
     return new OutboxState(

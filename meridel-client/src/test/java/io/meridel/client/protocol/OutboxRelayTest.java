@@ -41,6 +41,17 @@ class OutboxRelayTest {
     assertThat(store.state.getAssignedPosition()).isEqualTo(5);
   }
 
+  @Test
+  void discardPassesItsDependencyToTheNextAssignment() {
+    OutboxState state =
+        OutboxState.EMPTY.withAssignment(1, Frontier.of(7, 5)).withAssignment(2, Frontier.of(8, 1));
+
+    OutboxState next =
+        state.withDiscard(new OutboxState.Progress(1, Frontier.EMPTY, Frontier.EMPTY));
+
+    assertThat(next.getDependency(2)).isEqualTo(Frontier.of(7, 5).join(Frontier.of(8, 1)));
+  }
+
   private void runTask() {
     OutboxRelay.Task task = relay.pollTask(0);
     if (task != null) {

@@ -24,7 +24,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DisabledRuleTest {
   private static final int MAX_SEED = 5000;
 
-  /** Most rules are needed in one of so many seeds, and a parallel search runs one for each core. */
+  /**
+   * Most rules are needed in one of so many seeds, and a parallel search runs one for each core.
+   */
   private static final int SEQUENTIAL_SEED_COUNT = 20;
 
   /**

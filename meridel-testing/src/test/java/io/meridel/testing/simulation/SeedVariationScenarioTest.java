@@ -6,8 +6,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Scenarios that pass at their own seed and miss a limit at some of the others. A change
- * of the protocol moves the failures, so each test searches from a seed that has failed before.
+ * Scenarios that pass at their own seed and miss a limit at some of the others. A change of the
+ * protocol moves the failures, so each test searches from a seed that has failed before.
  */
 @Tag("long")
 @SuppressWarnings("JUnitMethodInvoked") // The classes of these tests have no lifecycle methods.
