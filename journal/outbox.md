@@ -53,13 +53,12 @@ Seeds 500001..507200 then had one failure, 502206, whose outbox never drained. A
 position to 187. Only an active relay forgot its queried position, so every later write was rejected. `OutboxRelayTest` fails without the fix.
 
 Seeds 600001..610000 had one more, 606214: a message preceded one that its server had delivered before the `enqueue`, and that its app had not read. An assignment omits the dependency of the
-earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment.
+earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment. With both fixes, 10,000 fresh seeds pass: 700001..710000.
 
 SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
 
 ## Open
 
-- Each of the last two runs of fresh seeds found a bug, so 10,000 more must pass on the present code. They take about 50 minutes of CPU time.
 - The library's rate with an outbox on disk was about 65% on shared cores, below the aim of 70%, and is unmeasured on separate ones. The file only appends, so each page is
   allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
 - A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
