@@ -94,14 +94,12 @@ final class GrantWindow {
       boolean limiting) {
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
     double delayMicros = Math.max(0, lagMicros) - baselineLagMicros;
-    if (congestionRatio > TARGET_CONGESTION_RATIO) {
-      delayMicros = Math.max(delayMicros, targetMicros * congestionRatio / TARGET_CONGESTION_RATIO);
-    }
     double gain = controller.computeGain(now, delayMicros, targetMicros, (double) feedbackMicros);
     laggedAt = delayMicros > 0 ? now : laggedAt;
     if (now - laggedAt > feedbackMicros) {
       gain = gain < 1 ? Math.max(gain, IDLE_GAIN_AFTER_LAG) : IDLE_GAIN;
     }
+    gain = Math.min(gain, computeMaxGain());
     // An unused window is unproven, and would cause a burst when another limit is lifted.
     double provenWork =
         Math.max(initialWork, 2 * Math.max(1, gain) * workPerSecond * feedbackMicros / SECOND);
@@ -139,6 +137,18 @@ final class GrantWindow {
   /** Returns how far the grant may run ahead of delivery. */
   double computeLeadWork() {
     return Math.max(0, leadWork);
+  }
+
+  /**
+   * Returns the gain that live traffic allows. A window of the initial size is not the cause of a
+   * congestion, so it stays.
+   */
+  private double computeMaxGain() {
+    double headroom = 1 - Math.max(0, congestionRatio) / TARGET_CONGESTION_RATIO;
+    if (headroom >= 0) {
+      return IDLE_GAIN * headroom * headroom;
+    }
+    return windowWork > INITIAL_WORK ? Math.max(-1, headroom / 4) : 0;
   }
 
   /** Returns the work that has left the queue. */

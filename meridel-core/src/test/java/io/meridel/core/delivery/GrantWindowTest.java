@@ -51,6 +51,23 @@ final class GrantWindowTest {
     assertThat(deliveredWork - processedWork).isLessThan(CAPACITY / 4);
   }
 
+  @Test
+  void idleSubscriberAllowsFourMillionMessagesASecondAfterOneSecond() {
+    runSeconds(1, 1e12);
+    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.95);
+  }
+
+  @Test
+  void yieldsToCongestedLiveTrafficBeforeAdmissionDoes() {
+    runSeconds(4, CAPACITY);
+    window.setCongestionRatio(0.9);
+    runSeconds(3, CAPACITY);
+    assertThat(runSeconds(1, CAPACITY).utilization()).isBetween(0.001, 0.1);
+    window.setCongestionRatio(0);
+    runSeconds(1, CAPACITY);
+    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
+  }
+
   private Response runSeconds(int seconds, double capacity) {
     double startWork = processedWork;
     long maxLagMicros = 0;
