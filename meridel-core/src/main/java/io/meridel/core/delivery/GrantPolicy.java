@@ -35,6 +35,7 @@ public final class GrantPolicy {
   private final Set<StreamGrant> activeGrants = new LinkedHashSet<>();
   private double liveWorkPerSecond;
   private long sampledAt;
+  long dbgAt, dbgN, maxLag; double sumWork; //DBG
   private long updatedAt;
   private long limitedAt;
   private long awaitedAt;
@@ -139,6 +140,8 @@ public final class GrantPolicy {
         liveWorkPerSecond += streamGrant.getUsedRate();
       }
     }
+    maxLag = Math.max(maxLag, lag); sumWork += deliveredWork; //DBG
+    if (context.getAge(dbgAt) >= (dbgN < 14 ? 250000 : 1000000)) { if (usedRate > 1e5 || dbgN > 0) { dbgN++; try { java.nio.file.Files.writeString(java.nio.file.Path.of(System.getenv().getOrDefault("TMPDIR", "/tmp"), "dbg." + context.getSelf().name()), String.format("%.1f r%.0f l%d %s h%d|", context.getWallMillis() % 100000 / 1e3, sumWork / context.getAge(dbgAt), maxLag / 1000, window.dump(), activeGrants.stream().mapToLong(g -> g.getStream().getDurable() - g.getStream().getDelivered()).sum() / 1000), java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND); } catch (java.io.IOException e) {} } dbgAt = context.getNow(); maxLag = 0; sumWork = 0; } //DBG
     window.setViewSize(view.getMembers().size());
     window.setCongestionRatio(context.getLoad().getCongestionRatio());
     window.update(

@@ -52,6 +52,7 @@ final class GrantWindow {
 
   private final DelayController controller = new DelayController();
   private double queuedWork;
+  double lastGain; boolean lastLimiting; String dump() { return String.format("b%d c%.1f g%.1f%s w%.0f", (long) baselineLagMicros/1000, congestionRatio, lastGain, lastLimiting ? "L" : "", windowWork/1e6); } //DBG
 
   /** The granted work that is not delivered. It is negative after a batch that exceeded it. */
   private double leadWork;
@@ -108,6 +109,7 @@ final class GrantWindow {
             windowWork + (limiting ? gain : Math.min(0, gain)) * processedWork,
             MIN_WORK,
             provenWork);
+    lastGain = gain; lastLimiting = limiting; //DBG
     // A window that is granted at once would return as one burst in every round.
     double stepWork =
         MAX_WINDOWS_PER_FEEDBACK_DELAY * windowWork * (now - updatedAt) / feedbackMicros;
