@@ -88,6 +88,7 @@ public final class GrantPolicy {
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     long lag = subscriptions.measureLiveLag(mergeStartedAt, window.getTargetLagMicros());
+    lag = -1; //DBG
     if (!merging) {
       window.recordBaseline(lag, liveWorkPerSecond * feedbackDelay / SECOND, seconds);
     }
