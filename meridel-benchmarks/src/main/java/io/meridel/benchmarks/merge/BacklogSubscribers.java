@@ -6,6 +6,7 @@ import io.meridel.loadgen.load.Driver;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.load.ServerCounters;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,14 @@ final class BacklogSubscribers implements Driver, AutoCloseable {
       }
       checkersByServer.put(serverIndex, new ServerCheckers(isFull, load, checkers));
     }
+  }
+
+  /** Opens as many filtered subscriptions to live traffic, for a warm-up. They check nothing. */
+  List<Resource> subscribeToLiveKeys(int serverIndex) {
+    return Arrays.stream(BatchBodies.drawKeys(shape.filteredCount(), new SplittableRandom(plan.seed())))
+        .mapToObj(key -> new SubscriptionOptions().startAtLatest().addFilter("bench/+/" + key))
+        .map(options -> driver.subscribeWith(serverIndex, options, (_, _) -> {}))
+        .toList();
   }
 
   List<Integer> listReceiverIndexes() {

@@ -155,6 +155,18 @@ public final class MergeCommand implements Callable<Integer> {
       description = "Live messages a second, in all. Default: ${DEFAULT-VALUE}.")
   long liveRate = 5_000;
 
+  @Option(
+      names = "--warmup",
+      paramLabel = "DURATION",
+      description = "Live traffic before the split. Default: 3s.")
+  Duration warmup = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--warmup-rate",
+      paramLabel = "N",
+      description = "Its messages a second. Default: --rate.")
+  @Nullable Long warmupRate;
+
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 2;
 
@@ -407,6 +419,9 @@ public final class MergeCommand implements Callable<Integer> {
             custodyChunk.bytes(),
             isGenerated),
         new MergeScenario.Subscribers(fullSubscriberCount, filteredSubscriberCount),
+        new MergeScenario.Warmup(
+            WorkloadOptions.convertToSeconds("--warmup", warmup),
+            Objects.requireNonNullElse(warmupRate, liveRate)),
         oneWay,
         Map.copyOf(sourceSettings),
         rtt.toMillis(),

@@ -115,14 +115,25 @@ final class MergeRun {
   }
 
   /**
-   * Runs the live load on the whole cluster, so that the measured one finds its classes linked and
-   * compiled. Returns the number of accepted messages.
+   * Runs live traffic on the whole cluster, so that the generator and the servers' live paths are
+   * compiled, as in a service that has been running. Returns the number of accepted messages.
    */
   private long warmUp() throws InterruptedException, ExecutionException {
-    LoadPlan warmup = plan.toTrial(plan.seed() + 1, plan.ratePerSecond(), 0, WARMUP_SECONDS);
-    return LoadRun.runPlan(warmup, driver).stream()
-        .mapToLong(record -> record.sent().messageCount() - record.sent().refusedCount())
-        .sum();
+    MergeScenario.Warmup warmup = scenario.warmup();
+    List<Driver.Resource> subscriptions = new ArrayList<>();
+    try {
+      for (int serverIndex = 0; serverIndex < plan.servers().size(); serverIndex++) {
+        if (!scenario.isOnFirstSide(plan.servers().get(serverIndex).site())) {
+          subscriptions.addAll(subscribers.subscribeToLiveKeys(serverIndex));
+        }
+      }
+      LoadPlan trial = plan.toTrial(plan.seed() + 1, (double) warmup.ratePerSecond(), 0, warmup.seconds());
+      return LoadRun.runPlan(trial, driver).stream()
+          .mapToLong(record -> record.sent().messageCount() - record.sent().refusedCount())
+          .sum();
+    } finally {
+      subscriptions.forEach(Driver.Resource::close);
+    }
   }
 
   /** Checks the messages that no filter matches, by their number. */

@@ -20,6 +20,7 @@ record MergeScenario(
     List<String> secondSide,
     BacklogShape backlog,
     Subscribers subscribers,
+    Warmup warmup,
     boolean oneWay,
     Map<String, Object> sourceSettings,
     long rttMillis,
@@ -87,6 +88,9 @@ record MergeScenario(
    * @param filteredCount the subscribers to one key at each receiving server
    */
   record Subscribers(int fullCount, int filteredCount) {}
+
+  /** The live traffic before the split. */
+  record Warmup(int seconds, long ratePerSecond) {}
 
   /** The cap in each direction between two sites; 0 is unlimited. */
   record Link(String first, String second, long bytesPerSecond) {}
