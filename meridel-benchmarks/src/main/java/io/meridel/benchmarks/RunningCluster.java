@@ -36,7 +36,8 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public MeridelDriver createDriver(LoadPlan plan) {
-    return createDriver(plan, ClientMode.PLAIN);
+    return createDriver(
+        plan, cluster.getSpec().useTls() ? ClientMode.BORINGSSL_TLS : ClientMode.PLAIN);
   }
 
   MeridelDriver createDriver(LoadPlan plan, ClientMode clientMode) {

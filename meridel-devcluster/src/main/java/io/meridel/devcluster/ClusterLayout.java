@@ -125,7 +125,9 @@ public final class ClusterLayout {
     long socketCount = 0;
     Address proxy = null;
     for (int first = 0; first < spec.siteCount() && spec.useProxy(); first++) {
-      for (int second = first; second < spec.siteCount(); second++) {
+      for (int second = spec.bypassProxyInsideSites() ? first + 1 : first;
+          second < spec.siteCount();
+          second++) {
         // Each server has a control connection to each site peer, and few connections of other
         // kinds.
         long connectionsPerServer = first == second ? spec.getSiteSize(first) + 16 : 8;

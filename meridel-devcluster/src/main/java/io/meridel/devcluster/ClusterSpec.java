@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * @param environment additional environment variables of each server
  * @param useTls whether all listeners require TLS and authentication, as after {@code meridel init}
  * @param siteSizes the server counts of the sites that do not have {@code serversPerSite}
+ * @param bypassProxyInsideSites whether the servers of a site connect directly, so that only the
+ *     links between sites take the proxy's CPU time and can fail
  */
 public record ClusterSpec(
     int siteCount,
@@ -31,7 +33,8 @@ public record ClusterSpec(
     List<String> jvmOptions,
     Map<String, String> environment,
     boolean useTls,
-    Map<String, Integer> siteSizes) {
+    Map<String, Integer> siteSizes,
+    boolean bypassProxyInsideSites) {
   private static final int MAX_SERVER_COUNT = 1_000;
   private static final long MIN_LOG_BUDGET_MIB = 64;
   private static final int FULL_RATE_LINKS_PER_CORE = 38;
@@ -82,7 +85,8 @@ public record ClusterSpec(
         jvmOptions,
         environment,
         useTls,
-        Map.of());
+        Map.of(),
+        false);
   }
 
   /** Creates a spec with sites of equal size and without TLS. */
@@ -130,7 +134,8 @@ public record ClusterSpec(
         jvmOptions,
         environment,
         useTls,
-        siteSizes);
+        siteSizes,
+        bypassProxyInsideSites);
   }
 
   public ClusterSpec withSettings(Map<String, Object> newSettings) {
@@ -143,7 +148,8 @@ public record ClusterSpec(
         jvmOptions,
         environment,
         useTls,
-        siteSizes);
+        siteSizes,
+        bypassProxyInsideSites);
   }
 
   /** Fills in the unset settings whose defaults assume that a server has a machine to itself. */
@@ -177,7 +183,8 @@ public record ClusterSpec(
         allOptions,
         environment,
         useTls,
-        siteSizes);
+        siteSizes,
+        bypassProxyInsideSites);
   }
 
   public ClusterSpec withEnvironment(Map<String, String> newEnvironment) {
@@ -190,6 +197,7 @@ public record ClusterSpec(
         jvmOptions,
         newEnvironment,
         useTls,
-        siteSizes);
+        siteSizes,
+        bypassProxyInsideSites);
   }
 }

@@ -116,6 +116,7 @@ final class UpCommand implements Callable<Integer> {
         Objects.requireNonNullElse(jvmOptions, base.jvmOptions()),
         base.environment(),
         base.useTls(),
-        Objects.requireNonNullElse(siteSizes, base.siteSizes()));
+        Objects.requireNonNullElse(siteSizes, base.siteSizes()),
+        base.bypassProxyInsideSites());
   }
 }

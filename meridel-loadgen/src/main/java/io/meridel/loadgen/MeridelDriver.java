@@ -119,13 +119,23 @@ public final class MeridelDriver implements Driver, AutoCloseable {
   @Override
   public Resource subscribe(
       int serverIndex, @Nullable String cursor, Supplier<Receiver> receivers) {
+    Supplier<SubscriptionOptions> options =
+        cursor == null
+            ? subscriptionFactory
+            : () -> subscriptionFactory.get().startAfter(Token.parse(cursor));
+    return connectSubscriber(serverIndex, options, receivers.get());
+  }
+
+  /** Subscribes with {@code options} on a new connection. */
+  public Resource subscribeWith(int serverIndex, SubscriptionOptions options, Receiver receiver) {
+    return connectSubscriber(serverIndex, () -> options, receiver);
+  }
+
+  private Resource connectSubscriber(
+      int serverIndex, Supplier<SubscriptionOptions> options, Receiver receiver) {
     MeridelClient client = MeridelClient.connect(createOptions(serverIndex));
     try {
-      SubscriptionOptions options = subscriptionFactory.get();
-      if (cursor != null) {
-        options.startAfter(Token.parse(cursor));
-      }
-      openSubscription(client, options, receivers.get());
+      openSubscription(client, options.get(), receiver);
     } catch (MeridelException e) {
       client.close();
       throw e;

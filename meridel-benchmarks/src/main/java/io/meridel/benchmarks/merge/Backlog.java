@@ -1,5 +1,6 @@
 package io.meridel.benchmarks.merge;
 
+import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
@@ -10,6 +11,7 @@ import io.meridel.wire.message.MessageId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,7 +19,8 @@ import java.util.stream.LongStream;
 /**
  * The batches that one side wrote during a split. Its streams seal one batch each in every round,
  * which depends on all streams' batches of {@link #DEPENDENCY_LAG} rounds earlier. A stream's
- * producers take turns, so each run has one message.
+ * producers take turns, so each run has one message. The last round has one message for each
+ * stream, which the subscribers to live traffic receive too.
  */
 final class Backlog {
   /** Two seal intervals, in which a batch reaches the other sites. */
@@ -28,12 +31,19 @@ final class Backlog {
   private static final long SEAL_INTERVAL_MILLIS = 40;
   private static final long BODY_OFFSET_PER_STREAM = 37;
 
-  private record StreamOrigin(long id, List<LoadPlan.Server> site, List<ProducerId> producers) {}
+  private record StreamOrigin(
+      long id, String site, List<Long> serverIds, List<ProducerId> producers) {
+    long selectServerId(int index) {
+      return serverIds.get(index % serverIds.size());
+    }
+  }
 
   private final BatchBodies bodies;
   private final List<LoadPlan.Server> servers;
   private final List<StreamOrigin> streams = new ArrayList<>();
   private final long viewId;
+  private final int roundsPerChunk;
+  private final boolean isOnlyAtCustodians;
   private final int roundCount;
   private final long startMillis;
 
@@ -50,9 +60,12 @@ final class Backlog {
     viewId = Ids.generate(random);
     producerTag = random.nextLong();
     roundCount =
-        (int)
-            Math.ceil(
-                shape.messageCount() / bodies.computeMeanMessageCount() / shape.streamCount());
+        1
+            + (int)
+                Math.ceil(
+                    shape.messageCount() / bodies.computeMeanMessageCount() / shape.streamCount());
+    roundsPerChunk = Math.clamp(shape.custodyChunkBytes() / shape.batchBytes(), 1, roundCount);
+    isOnlyAtCustodians = shape.custodyChunkBytes() > 0;
     startMillis = System.currentTimeMillis() - roundCount * SEAL_INTERVAL_MILLIS;
     List<String> sites = servers.stream().map(LoadPlan.Server::site).distinct().toList();
     for (int index = 0; index < shape.streamCount(); index++) {
@@ -61,7 +74,11 @@ final class Backlog {
       streams.add(
           new StreamOrigin(
               Ids.generate(random),
-              servers.stream().filter(server -> server.site().equals(site)).toList(),
+              site,
+              servers.stream()
+                  .filter(server -> server.site().equals(site))
+                  .map(server -> Ids.hashName(server.id()))
+                  .toList(),
               random
                   .longs((shape.producerCount() + index) / shape.streamCount())
                   .mapToObj(high -> new ProducerId(high, low))
@@ -88,8 +105,64 @@ final class Backlog {
   }
 
   long countMessagesBefore(int streamIndex, int round) {
-    return bodies.countMessagesBefore(computeBodyIndex(streamIndex, round))
-        - bodies.countMessagesBefore(computeBodyIndex(streamIndex, 0));
+    int cycleRoundCount = Math.min(round, roundCount - 1);
+    return bodies.countMessagesBefore(computeBodyIndex(streamIndex, cycleRoundCount))
+        - countSkippedMessages(streamIndex)
+        + round
+        - cycleRoundCount;
+  }
+
+  /** Returns the index of the message that ends a stream. */
+  long getEndIndex(int streamIndex) {
+    return countMessagesBefore(streamIndex, roundCount - 1);
+  }
+
+  /**
+   * Returns the index of the stream's first message with {@code key} from {@code firstIndex} on, or
+   * {@link Long#MAX_VALUE}. The bodies must have even keys.
+   */
+  long findKeyIndex(int streamIndex, long firstIndex, int key) {
+    long index =
+        firstIndex
+            + Math.floorMod(
+                key - countSkippedMessages(streamIndex) - firstIndex, BatchBodies.KEY_COUNT);
+    return index < getEndIndex(streamIndex) ? index : Long.MAX_VALUE;
+  }
+
+  /** Returns whether {@code serverId} has a batch. Each has the first, which opens the stream. */
+  boolean isStoredAt(long serverId, int streamIndex, int round) {
+    return !isOnlyAtCustodians
+        || round == 0
+        || selectCustodians(streamIndex, round).contains(serverId);
+  }
+
+  /** Estimates the bytes of the bodies that {@code serverId} has. */
+  long estimateStoredBytes(long serverId) {
+    long batchCount = 0;
+    for (int streamIndex = 0; streamIndex < streams.size(); streamIndex++) {
+      for (int round = 0; round < roundCount; round++) {
+        batchCount += isStoredAt(serverId, streamIndex, round) ? 1 : 0;
+      }
+    }
+    return (long) (batchCount * bodies.computeMeanBodyBytes());
+  }
+
+  /** Returns the delivery of a whole stream as one batch, which implies the same marks. */
+  DeliveredBatch summarizeDelivery(int streamIndex) {
+    StreamOrigin stream = streams.get(streamIndex);
+    long messageCount = countMessagesBefore(streamIndex, roundCount);
+    int producerCount = stream.producers().size();
+    List<ProducerRun> runs =
+        IntStream.range(0, (int) Math.min(producerCount, messageCount))
+            .mapToObj(
+                index ->
+                    new ProducerRun(
+                        stream.producers().get(index),
+                        1,
+                        Math.toIntExact(Math.ceilDiv(messageCount - index, producerCount))))
+            .toList();
+    return new DeliveredBatch(
+        stream.id(), 1, messageCount, Frontier.EMPTY, runs, List.of(), List.of());
   }
 
   /** Returns the index of the stream of {@code producer}, or -1 if it is not of this backlog. */
@@ -106,8 +179,9 @@ final class Backlog {
   }
 
   long computeStampCounter(int streamIndex, long messageIndex) {
-    long firstIndex = bodies.countMessagesBefore(computeBodyIndex(streamIndex, 0));
-    return (firstIndex + messageIndex) % bodies.getCycleMessageCount() + 1;
+    return messageIndex == getEndIndex(streamIndex)
+        ? bodies.getCycleMessageCount() + 1
+        : (countSkippedMessages(streamIndex) + messageIndex) % bodies.getCycleMessageCount() + 1;
   }
 
   BatchHeader createHeader(int streamIndex, int round) {
@@ -129,8 +203,8 @@ final class Backlog {
     return new BatchHeader(
         stream.id(),
         firstIndex + 1,
-        selectServerId(stream.site(), streamIndex),
-        stream.site().getFirst().site(),
+        stream.selectServerId(streamIndex),
+        stream.site(),
         false,
         viewId,
         round == 0
@@ -138,21 +212,38 @@ final class Backlog {
             : List.of(),
         startMillis + round * SEAL_INTERVAL_MILLIS,
         dependencies,
-        List.of(selectServerId(stream.site(), round), selectServerId(stream.site(), round + 1)),
+        selectCustodians(streamIndex, round),
         firstIndex,
         runs,
         List.of());
   }
 
   ByteBuffer getBody(int streamIndex, int round) {
-    return bodies.getBody(computeBodyIndex(streamIndex, round));
+    return round == roundCount - 1
+        ? bodies.getEndBody()
+        : bodies.getBody(computeBodyIndex(streamIndex, round));
+  }
+
+  /** Counts the messages of the cycle before the stream's first. */
+  private long countSkippedMessages(int streamIndex) {
+    return bodies.countMessagesBefore(computeBodyIndex(streamIndex, 0));
+  }
+
+  /**
+   * Each chunk has a random pair of the stream's site. The streams' chunks end at different rounds.
+   */
+  private List<Long> selectCustodians(int streamIndex, int round) {
+    StreamOrigin stream = streams.get(streamIndex);
+    long chunkIndex =
+        (round + (long) streamIndex * roundsPerChunk / streams.size()) / roundsPerChunk;
+    SplittableRandom random = new SplittableRandom(Ids.mix(stream.id(), chunkIndex));
+    int firstIndex = random.nextInt(stream.serverIds().size());
+    return List.of(
+        stream.selectServerId(firstIndex),
+        stream.selectServerId(firstIndex + random.nextInt(1, stream.serverIds().size())));
   }
 
   private static long computeBodyIndex(int streamIndex, int round) {
     return streamIndex * BODY_OFFSET_PER_STREAM + round;
-  }
-
-  private static long selectServerId(List<LoadPlan.Server> site, int index) {
-    return Ids.hashName(site.get(index % site.size()).id());
   }
 }

@@ -5,10 +5,13 @@ import io.meridel.devcluster.LocalCluster;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.ServerConfig;
+import io.meridel.server.config.Settings;
 import io.meridel.server.config.SiteConfig;
+import io.meridel.wire.Ids;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -18,33 +21,44 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 
-/** Restarts the servers of a side with a backlog in their logs, and waits until they deliver it. */
+/** Restarts the servers of a side with a backlog in their logs. */
 final class BacklogInstaller {
   private static final Duration DELIVERY_TIMEOUT = Duration.ofMinutes(30);
 
   private BacklogInstaller() {}
 
-  /** Returns the bytes that each log grew by. {@code settings} apply from the restart on. */
-  static long installBacklog(LocalCluster cluster, Backlog backlog, Map<String, Object> settings)
+  /**
+   * Returns the stored bytes of a message. {@code settings} apply from the restart on. Without a
+   * {@code logBudget} among them, the budgets grow by twice the largest share of the backlog.
+   */
+  static double installBacklog(LocalCluster cluster, Backlog backlog, Map<String, Object> settings)
       throws InterruptedException, ExecutionException, IOException {
     List<String> ids = backlog.getServers().stream().map(LoadPlan.Server::id).toList();
     String names = String.join(",", ids);
     cluster.killServers(names);
     Path configFile = cluster.getDirectory().getConfigFile();
-    ClusterConfig config = overrideSettings(ClusterConfig.read(configFile), ids, settings);
+    Map<String, Object> allSettings = new HashMap<>(settings);
+    long budgetBytes = Settings.DEFAULTS.override(cluster.getSpec().settings()).logBudget().bytes();
+    long shareBytes =
+        ids.parallelStream()
+            .mapToLong(id -> backlog.estimateStoredBytes(Ids.hashName(id)))
+            .max()
+            .orElseThrow();
+    allSettings.putIfAbsent("logBudget", ((budgetBytes + 2 * shareBytes) >> 20) + "MiB");
+    ClusterConfig config = overrideSettings(ClusterConfig.read(configFile), ids, allSettings);
     config.write(configFile);
-    List<Callable<Long>> writers =
+    List<Callable<Double>> writers =
         ids.stream()
-            .<Callable<Long>>map(
+            .<Callable<Double>>map(
                 id ->
                     () ->
                         BacklogWriter.appendBacklog(
                             backlog, config.select(id, cluster.getDirectory().root())))
             .toList();
-    long byteCount = 0;
+    double messageBytes = 0;
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (Future<Long> result : threads.invokeAll(writers)) {
-        byteCount = result.get();
+      for (Future<Double> result : threads.invokeAll(writers)) {
+        messageBytes += result.get() / ids.size();
       }
     }
     cluster.startServers(names);
@@ -58,10 +72,10 @@ final class BacklogInstaller {
                     && status.path("deliveredCount").asLong() >= messageCount);
     if (!lateServers.isEmpty()) {
       throw new CommandException(
-          lateServers + " did not deliver their own backlog within " + DELIVERY_TIMEOUT);
+          lateServers + " did not recover their own backlog within " + DELIVERY_TIMEOUT);
     }
     cluster.waitForView(names, DELIVERY_TIMEOUT);
-    return byteCount;
+    return messageBytes;
   }
 
   private static ClusterConfig overrideSettings(

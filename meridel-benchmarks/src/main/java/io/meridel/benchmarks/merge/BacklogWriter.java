@@ -1,6 +1,9 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.command.CommandException;
+import io.meridel.core.journal.DeliveredBatch;
+import io.meridel.core.journal.JournalPosition;
+import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogConfig;
 import io.meridel.core.log.SegmentedLog;
@@ -9,26 +12,29 @@ import io.meridel.server.disk.FileDisk;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends a backlog to the log of a stopped server. At its next start the server finds the batches
- * received and not delivered, and delivers them.
+ * Appends a backlog to the log of a stopped server. The server then has delivered all of it, keeps
+ * its own share of the batches, and has trimmed its history, as after a long split.
  */
 final class BacklogWriter implements Log.Replay, Log.Listener {
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
 
   private BacklogWriter() {}
 
-  /** Returns the number of appended bytes. */
-  static long appendBacklog(Backlog backlog, LocalConfig config) throws InterruptedException {
+  /** Returns the appended bytes for each stored message. */
+  static double appendBacklog(Backlog backlog, LocalConfig config) throws InterruptedException {
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     Consumer<Throwable> failureHandler =
         error ->
@@ -47,11 +53,19 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
           new SegmentedLog(logConfig.withCacheBytes(0), disk, new SplittableRandom());
       BacklogWriter writer = new BacklogWriter();
       log.recover(writer, writer);
+      long serverId = Ids.hashName(config.server().id());
+      long messageCount = 0;
       long startPosition = log.getAppendedPosition();
       for (int round = 0; round < backlog.getRoundCount(); round++) {
         for (int streamIndex = 0; streamIndex < backlog.getStreamCount(); streamIndex++) {
-          appendBatch(
-              log, backlog.createHeader(streamIndex, round), backlog.getBody(streamIndex, round));
+          if (backlog.isStoredAt(serverId, streamIndex, round)) {
+            BatchHeader header = backlog.createHeader(streamIndex, round);
+            appendBatch(log, header, backlog.getBody(streamIndex, round));
+            messageCount += header.countMessages();
+          }
+        }
+        if (round + 1 == backlog.getRoundCount()) {
+          appendDelivery(log, backlog);
         }
         log.commit();
         long allowedBytes = round + 1 < backlog.getRoundCount() ? MAX_UNSYNCED_BYTES : 0;
@@ -64,7 +78,21 @@ final class BacklogWriter implements Log.Replay, Log.Listener {
         }
       }
       log.close();
-      return log.getAppendedPosition() - startPosition;
+      return (double) (log.getAppendedPosition() - startPosition) / messageCount;
+    }
+  }
+
+  /** Both records lie below the history floor, so nothing reads their positions. */
+  private static void appendDelivery(Log log, Backlog backlog) {
+    List<DeliveredBatch> streams =
+        IntStream.range(0, backlog.getStreamCount()).mapToObj(backlog::summarizeDelivery).toList();
+    List<JournalRecord.Event> events =
+        List.of(
+            new JournalRecord.Delivered(streams),
+            new JournalRecord.HistoryTrimmed(log.getJournalEnd() + 2));
+    for (JournalRecord.Event event : events) {
+      log.appendJournal(
+          JournalRecord.CODEC.encode(new JournalRecord(JournalPosition.INITIAL, event)));
     }
   }
 

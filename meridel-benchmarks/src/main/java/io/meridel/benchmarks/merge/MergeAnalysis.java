@@ -20,7 +20,10 @@ record MergeAnalysis(
     BacklogProgress progress) {
   /** {@code carriedBytes} has the bytes of the live phase by directed pair of sites. */
   MergeResult createResult(
-      boolean hasConverged, Map<String, Long> carriedBytes, Map<String, String> coresByProcess) {
+      boolean hasConverged,
+      Map<String, Long> carriedBytes,
+      Map<String, CpuUsage> coresByProcess,
+      Map<String, Double> secondsByReceiver) {
     Analysis analysis = new Analysis(plan, records, scenario.getSlowMembers());
     List<AgentRecord.Received> received =
         records.stream()
@@ -45,14 +48,15 @@ record MergeAnalysis(
         hasConverged,
         size,
         progress,
-        size.messageCount() / backlogSeconds,
+        (size.messageCount() - progress.remainingCounts().getLast()) / backlogSeconds,
         catchUpSeconds,
         Math.max(computeIdealSeconds(true), computeIdealSeconds(false)),
         records.stream().mapToLong(record -> record.counters().peakHeapBytes()).max().orElseThrow(),
         sites,
         analysis.createReport(),
         new Timeline(analysis.createTimeline().points().stream().map(this::addBacklog).toList()),
-        coresByProcess);
+        coresByProcess,
+        secondsByReceiver);
   }
 
   private Timeline.Point addBacklog(Timeline.Point point) {

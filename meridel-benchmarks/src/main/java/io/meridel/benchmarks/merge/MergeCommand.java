@@ -10,6 +10,8 @@ import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.loadgen.WorkloadOptions;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.workload.Workload;
+import io.meridel.server.config.ByteSize;
+import io.meridel.server.config.Settings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,8 +32,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /**
- * {@code bin/benchmark merge}. Exits with 1 if a promise was violated or the sides did not
- * converge.
+ * {@code bin/benchmark merge}. Exits with 1 if a promise was violated, the sides did not converge,
+ * or the generator fell behind its schedule.
  */
 @Command(
     name = "merge",
@@ -39,9 +42,62 @@ public final class MergeCommand implements Callable<Integer> {
   private static final int DRAIN_SECONDS = 60;
   private static final int MAX_BATCH_KIB = 512;
 
+  /** The values of {@code --railway} for the options that the command line does not set. */
+  private static final Map<String, Object> RAILWAY_DEFAULTS =
+      Map.ofEntries(
+          Map.entry("--messages", 40_000_000L),
+          Map.entry("--payload", Workload.PayloadKind.JSON),
+          Map.entry("--rtt", Duration.ofMillis(80)),
+          Map.entry("--streams", 28),
+          Map.entry("--batch-kib", 112),
+          Map.entry("--custody-chunk", ByteSize.parse("64MiB")),
+          Map.entry("--one-way", true),
+          Map.entry("--sources-per-site", 4),
+          Map.entry("--filtered-subscribers", 32),
+          Map.entry("--full-subscribers", 0),
+          Map.entry("--dir", Path.of("/dev/shm")));
+
+  private static final String RAILWAY_LOG_BUDGET = "4GiB";
+
   @Spec CommandSpec command;
   @Mixin CommonOptions common;
   @Mixin WorkloadOptions workloadOptions;
+
+  @Option(
+      names = "--railway",
+      description =
+          "Default to the merge after a long split of a railway's servers: see docs/merges.md.")
+  boolean isRailway;
+
+  @Option(names = "--tls", description = "Use TLS on all connections.")
+  boolean usesTls;
+
+  @Option(
+      names = "--custody-chunk",
+      paramLabel = "SIZE",
+      description =
+          "Give each part of this size of a stream to only two servers. Default: all have all.")
+  ByteSize custodyChunk = new ByteSize(0);
+
+  @Option(
+      names = "--filtered-subscribers",
+      paramLabel = "N",
+      description =
+          "Subscribers at each receiving server that each match 1 in 10,000 messages of the"
+              + " backlog. Default: ${DEFAULT-VALUE}.")
+  int filteredSubscriberCount;
+
+  @Option(
+      names = "--full-subscribers",
+      paramLabel = "N",
+      description = "Receiving servers with a subscriber to everything. Default: all.")
+  int fullSubscriberCount = Integer.MAX_VALUE;
+
+  @Option(
+      names = "--sources-per-site",
+      paramLabel = "N",
+      description = "Servers in each site of the first side. Default: --servers-per-site.")
+  @Nullable Integer sourcesPerSite;
 
   @Option(
       names = "--messages",
@@ -164,6 +220,9 @@ public final class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (isRailway) {
+      applyRailwayDefaults();
+    }
     MergeScenario scenario = createScenario();
     Workload workload = workloadOptions.createWorkload();
     int liveSeconds = WorkloadOptions.convertToSeconds("--timeout", timeout);
@@ -175,7 +234,11 @@ public final class MergeCommand implements Callable<Integer> {
             true,
             new HashMap<>(common.settings),
             common.jvmOptions,
-            Map.of());
+            Map.of(),
+            usesTls,
+            scenario.firstSide().stream()
+                .collect(Collectors.toMap(site -> site, _ -> getSourcesPerSite())),
+            true);
     Path directory = common.createRunDirectory();
     MergeResult result;
     try (var _ = new Cleanup(() -> Cleanup.deleteDirectory(directory));
@@ -203,7 +266,28 @@ public final class MergeCommand implements Callable<Integer> {
       Files.writeString(plotFile, TimelinePlot.drawPlot(result.timeline(), MergeRun.HEAL_SECOND));
     }
     command.commandLine().getOut().println(result.formatText());
-    return result.hasConverged() && result.live().violationCount() == 0 ? 0 : 1;
+    return result.hasConverged() && result.live().violationCount() == 0 && result.isOnSchedule()
+        ? 0
+        : 1;
+  }
+
+  private void applyRailwayDefaults() {
+    RAILWAY_DEFAULTS.forEach(
+        (name, value) -> {
+          if (!command.commandLine().getParseResult().hasMatchedOption(name)) {
+            command.findOption(name).setValue(value);
+          }
+        });
+    common.settings.putIfAbsent("logBudget", RAILWAY_LOG_BUDGET);
+    // Each server gets the threads and the compiler that it would have on a host of its own.
+    common.jvmOptions.addAll(
+        0,
+        List.of(
+            "-XX:ActiveProcessorCount=" + Settings.DEFAULTS.cores(), "-XX:TieredStopAtLevel=4"));
+  }
+
+  private int getSourcesPerSite() {
+    return Objects.requireNonNullElse(sourcesPerSite, serversPerSite);
   }
 
   private List<LoadPlan.Server> selectServersWithClients(
@@ -229,10 +313,14 @@ public final class MergeCommand implements Callable<Integer> {
 
   private MergeScenario createScenario() {
     int firstCount = Objects.requireNonNullElse(firstSideSiteCount, siteCount / 2);
-    if (firstCount < 1 || firstCount >= siteCount || serversPerSite < 2 || messagesPerSide < 1) {
+    if (firstCount < 1
+        || firstCount >= siteCount
+        || Math.min(serversPerSite, getSourcesPerSite()) < 2
+        || messagesPerSide < 1) {
       throw new CommandException(
-          "--sites %d, --first-side %d, --servers-per-site %d and --messages %d must give each side a site, each site 2 servers, and a backlog"
-              .formatted(siteCount, firstCount, serversPerSite, messagesPerSide));
+          "--sites %d, --first-side %d, --servers-per-site %d, --sources-per-site %d and --messages %d must give each side a site, each site 2 servers, and a backlog"
+              .formatted(
+                  siteCount, firstCount, serversPerSite, getSourcesPerSite(), messagesPerSide));
     }
     if (streamCount < 1
         || streamCount > Math.min(producerCount, Backlog.MAX_STREAM_COUNT)
@@ -242,6 +330,13 @@ public final class MergeCommand implements Callable<Integer> {
           "--streams %d must be in 1..%d and at most --producers %d, and --batch-kib %d in 1..%d"
               .formatted(
                   streamCount, Backlog.MAX_STREAM_COUNT, producerCount, batchKib, MAX_BATCH_KIB));
+    }
+    if (fullSubscriberCount < 0
+        || filteredSubscriberCount < 0
+        || filteredSubscriberCount > BatchBodies.KEY_COUNT) {
+      throw new CommandException(
+          "--full-subscribers %d must not be negative, and --filtered-subscribers %d must be in 0..%d"
+              .formatted(fullSubscriberCount, filteredSubscriberCount, BatchBodies.KEY_COUNT));
     }
     List<String> sites =
         IntStream.rangeClosed(1, siteCount).mapToObj(number -> "site" + number).toList();
@@ -270,7 +365,9 @@ public final class MergeCommand implements Callable<Integer> {
     return new MergeScenario(
         sites.subList(0, firstCount),
         sites.subList(firstCount, siteCount),
-        new MergeScenario.BacklogShape(messagesPerSide, producerCount, streamCount, batchKib << 10),
+        new MergeScenario.BacklogShape(
+            messagesPerSide, producerCount, streamCount, batchKib << 10, custodyChunk.bytes()),
+        new MergeScenario.Subscribers(fullSubscriberCount, filteredSubscriberCount),
         oneWay,
         Map.copyOf(sourceSettings),
         rtt.toMillis(),

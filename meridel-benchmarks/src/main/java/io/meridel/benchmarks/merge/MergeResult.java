@@ -1,11 +1,13 @@
 package io.meridel.benchmarks.merge;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.meridel.loadgen.report.Report;
 import io.meridel.loadgen.report.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  * @param idealSeconds backlog / (capacity - live rate) for the links across the cut; 0 without a
  *     cap
  * @param peakHeapBytes the highest heap use that a sample each second saw, garbage included
+ * @param secondsByReceiver until the subscribers at each receiving server had all of the backlog
  */
 record MergeResult(
     boolean hasConverged,
@@ -28,7 +31,28 @@ record MergeResult(
     List<SiteTraffic> sites,
     Report live,
     Timeline timeline,
-    Map<String, String> coresByProcess) {
+    Map<String, CpuUsage> coresByProcess,
+    Map<String, Double> secondsByReceiver) {
+  /** A generator that begins its sends later than this offers another load than the planned one. */
+  static final double MAX_SCHEDULE_SLIP_P99_MS = 100;
+
+  @JsonProperty("isOnSchedule")
+  boolean isOnSchedule() {
+    return live.scheduleSlipP99Ms() <= MAX_SCHEDULE_SLIP_P99_MS;
+  }
+
+  /** Returns the cores of the busiest receiving server for each million messages a second. */
+  @JsonProperty("receiverCoresPerMillion")
+  double computeReceiverCoresPerMillion() {
+    return coresByProcess.entrySet().stream()
+            .filter(process -> secondsByReceiver.containsKey(process.getKey()))
+            .mapToDouble(process -> process.getValue().used())
+            .max()
+            .orElseThrow()
+        * 1e6
+        / mergeRatePerSecond;
+  }
+
   String formatText() {
     List<String> lines = new ArrayList<>();
     lines.add("live traffic: " + live.formatText());
@@ -50,7 +74,18 @@ record MergeResult(
               site.receivedBytes / (site.lackedCount * backlog.storedBytesPerMessage),
               site.receivedBytes / (site.lackedCount * live.meanPayloadBytes())));
     }
-    coresByProcess.forEach((name, cores) -> lines.add("cores of " + name + ": " + cores));
+    coresByProcess.forEach(
+        (name, cores) -> lines.add("cores of " + name + ": " + cores.formatCores()));
+    secondsByReceiver.forEach(
+        (name, seconds) ->
+            lines.add(
+                String.format(
+                    Locale.ROOT,
+                    "%s after %.1f s; cores per million msg/s: %s",
+                    name,
+                    seconds,
+                    Objects.requireNonNull(coresByProcess.get(name))
+                        .formatCoresPerMillion(mergeRatePerSecond))));
     lines.add(
         "thousands of messages in each second: "
             + progress.listRates().stream()
@@ -68,6 +103,14 @@ record MergeResult(
             "peak heap: %.0f MB; live p99 between servers that stayed connected: %.1f ms",
             peakHeapBytes / 1e6,
             live.p99Ms()));
+    if (!isOnSchedule()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "rejected: the generator's schedule slipped by %.0f ms at p99, above %.0f ms",
+              live.scheduleSlipP99Ms(),
+              MAX_SCHEDULE_SLIP_P99_MS));
+    }
     if (!hasConverged) {
       return String.join("\n", lines) + "\nthe sides did not converge within --timeout";
     }

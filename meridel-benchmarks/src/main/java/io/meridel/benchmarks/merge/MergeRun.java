@@ -34,7 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** The steps of one merge: cut, build the backlog, start live traffic, heal, and wait. */
+/** The steps of one merge: warm up, cut, build the backlog, start live traffic, heal, and wait. */
 final class MergeRun {
   static final int WARMUP_SECONDS = 3;
   static final int HEAL_SECOND = 6;
@@ -47,24 +47,28 @@ final class MergeRun {
   private static final int PROGRESS_PERIOD_SECONDS = 5;
   private static final int SLEEPS_PER_SECOND = 100;
 
-  private final RunningCluster running;
   private final LocalCluster cluster;
   private final LoadPlan plan;
   private final MergeScenario scenario;
   private final PrintWriter progress;
   private final List<Driver.Resource> slowSubscriptions = new ArrayList<>();
-  private final Map<Integer, BacklogChecker> checkers = new HashMap<>();
+  private final MeridelDriver driver;
+  private final BacklogSubscribers subscribers;
   private final List<Long> remainingCounts = new ArrayList<>();
-  private final Map<String, String> coresByProcess = new TreeMap<>();
+  private final Map<String, CpuUsage> coresByProcess = new TreeMap<>();
+  private final Map<String, Double> secondsByReceiver = new TreeMap<>();
+  private long backlogCount;
+  private long sideBacklogCount;
   private volatile boolean isMemberSlow;
 
   MergeRun(RunningCluster running, LoadPlan plan, MergeScenario scenario, PrintWriter progress) {
     LoadPlan.requireKnownNames(plan.servers(), scenario.getSlowMembers());
-    this.running = running;
     this.plan = plan;
     this.scenario = scenario;
     this.progress = progress;
     cluster = running.getCluster();
+    driver = running.createDriver(plan);
+    subscribers = new BacklogSubscribers(driver, plan, scenario.subscribers());
   }
 
   MergeResult runMerge() throws InterruptedException, ExecutionException, IOException {
@@ -76,10 +80,12 @@ final class MergeRun {
               + " must name servers among "
               + ids);
     }
-    cluster.changeNetwork(this::splitNetwork);
-    MergeResult.BacklogSize size = installBacklogs();
-    try (MeridelDriver driver = running.createDriver(plan);
-        LoadRun run = LoadRun.createComplete(plan, new BacklogCheckingDriver(driver, checkers))) {
+    try (driver;
+        subscribers;
+        LoadRun run = LoadRun.createComplete(plan, subscribers)) {
+      long warmupCount = warmUp();
+      cluster.changeNetwork(this::splitNetwork);
+      MergeResult.BacklogSize size = installBacklogs();
       run.openConnections();
       scenario
           .slowSubscriberRates()
@@ -95,19 +101,40 @@ final class MergeRun {
       boolean hasConverged = waitWithSlowMember(run);
       cluster.changeNetwork(NetworkFaults::healAll);
       List<AgentRecord> records = run.waitForRecords();
-      checkers.forEach(
-          (index, checker) -> {
-            if (checker.getFirstViolation() != null) {
-              throw new CommandException(
-                  ids.get(index) + " delivered " + checker.getFirstViolation());
-            }
-          });
+      subscribers.requireNoViolation();
       Map<String, Long> carriedBytes = new HashMap<>(cluster.fetchByteCounts());
       carriedBytes.replaceAll((pair, bytes) -> bytes - bytesBefore.getOrDefault(pair, 0L));
-      return new MergeAnalysis(plan, scenario, records, size, new BacklogProgress(remainingCounts))
-          .createResult(hasConverged, carriedBytes, coresByProcess);
+      MergeResult result =
+          new MergeAnalysis(plan, scenario, records, size, new BacklogProgress(remainingCounts))
+              .createResult(hasConverged, carriedBytes, coresByProcess, secondsByReceiver);
+      if (hasConverged && result.live().missingCount() == 0) {
+        requireDeliveredCount(warmupCount + backlogCount + result.live().publishedCount());
+      }
+      return result;
     } finally {
       slowSubscriptions.forEach(Driver.Resource::close);
+    }
+  }
+
+  /**
+   * Runs the live load on the whole cluster, so that the measured one finds its classes linked and
+   * compiled. Returns the number of accepted messages.
+   */
+  private long warmUp() throws InterruptedException, ExecutionException {
+    LoadPlan warmup = plan.toTrial(plan.seed() + 1, plan.ratePerSecond(), 0, WARMUP_SECONDS);
+    return LoadRun.runPlan(warmup, driver).stream()
+        .mapToLong(record -> record.sent().messageCount() - record.sent().refusedCount())
+        .sum();
+  }
+
+  /** Checks the messages that no filter matches, by their number. */
+  private void requireDeliveredCount(long expectedCount) {
+    for (LoadPlan.Server server : plan.servers()) {
+      long count = cluster.fetchStatus(server.id()).path("deliveredCount").asLong();
+      if (count != expectedCount) {
+        throw new CommandException(
+            "%s has deliveredCount %d; expected %d".formatted(server.id(), count, expectedCount));
+      }
     }
   }
 
@@ -130,7 +157,8 @@ final class MergeRun {
             plan.workload(),
             seed,
             scenario.backlog().batchBytes(),
-            Compression.valueOf(compression.toUpperCase(Locale.ROOT)));
+            Compression.valueOf(compression.toUpperCase(Locale.ROOT)),
+            scenario.subscribers().filteredCount() > 0);
     SplittableRandom random = new SplittableRandom(seed);
     List<MergeResult.BacklogSize> sizes = new ArrayList<>();
     for (boolean isFirstSide : scenario.oneWay() ? List.of(true) : List.of(true, false)) {
@@ -139,22 +167,20 @@ final class MergeRun {
               .filter(server -> scenario.isOnFirstSide(server.site()) == isFirstSide)
               .toList();
       Backlog backlog = new Backlog(bodies, side, scenario.backlog(), random);
-      long byteCount = BacklogInstaller.installBacklog(cluster, backlog, scenario.sourceSettings());
+      double messageBytes =
+          BacklogInstaller.installBacklog(cluster, backlog, scenario.sourceSettings());
       BatchHeader header = backlog.createHeader(0, 0);
       sizes.add(
           new MergeResult.BacklogSize(
               backlog.countMessages(),
-              (double) byteCount / backlog.countMessages(),
+              messageBytes,
               (double) header.countMessages() / header.runs().size()));
-      for (int index = 0; index < plan.servers().size(); index++) {
-        if (!side.contains(plan.servers().get(index))) {
-          checkers.put(
-              index, new BacklogChecker(backlog, new PayloadReader(plan.workload(), seed)));
-        }
-      }
+      subscribers.expectBacklog(backlog, () -> new PayloadReader(plan.workload(), seed));
     }
     progress.printf(
         Locale.ROOT, "backlog built in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    backlogCount = sizes.stream().mapToLong(MergeResult.BacklogSize::messageCount).sum();
+    sideBacklogCount = sizes.getFirst().messageCount();
     return sizes.getFirst();
   }
 
@@ -180,7 +206,7 @@ final class MergeRun {
     for (Map.Entry<String, Long> process : cluster.listProcessIds().entrySet()) {
       cpuSamples.put(process.getKey(), ThreadCpuSample.read(process.getValue()));
     }
-    remainingCounts.add(countRemainingBacklog());
+    sampleBacklog();
     for (int second = HEAL_SECOND + 1; second <= plan.computeEndSecond(); second++) {
       sampleBacklogUntil(second, run.getClock(), cpuSamples);
       run.getClock().sleepUntil(second * 1_000_000L);
@@ -191,9 +217,10 @@ final class MergeRun {
               .mapToLong(counts::get)
               .min()
               .orElseThrow();
-      double backlogCount =
+      double lackedCount =
           remainingCounts.getLast() + plan.ratePerSecond() * second - receivedCount;
-      if (remainingCounts.getLast() <= 0 && backlogCount < plan.ratePerSecond()) {
+      subscribers.requireNoViolation();
+      if (remainingCounts.getLast() <= 0 && lackedCount < plan.ratePerSecond()) {
         run.shortenRun(second + TAIL_SECONDS);
         return true;
       }
@@ -203,10 +230,7 @@ final class MergeRun {
       }
       if ((second - HEAL_SECOND) % PROGRESS_PERIOD_SECONDS == 0) {
         progress.printf(
-            Locale.ROOT,
-            "%d s after the heal: backlog %,.0f%n",
-            second - HEAL_SECOND,
-            backlogCount);
+            Locale.ROOT, "%d s after the heal: backlog %,.0f%n", second - HEAL_SECOND, lackedCount);
       }
     }
     return false;
@@ -220,22 +244,30 @@ final class MergeRun {
       clock.sleepUntil(
           HEAL_SECOND * 1_000_000L
               + remainingCounts.size() * 1_000_000L / BacklogProgress.SAMPLES_PER_SECOND);
-      remainingCounts.add(countRemainingBacklog());
+      sampleBacklog();
     }
     if (coresByProcess.isEmpty()
         && (remainingCounts.getLast() <= 0 || second == plan.computeEndSecond())) {
       for (Map.Entry<String, ThreadCpuSample> process : cpuSamples.entrySet()) {
-        coresByProcess.put(process.getKey(), process.getValue().formatUsageSince());
+        coresByProcess.put(process.getKey(), process.getValue().measureUsageSince());
       }
     }
   }
 
-  private long countRemainingBacklog() {
-    return checkers.entrySet().stream()
-        .filter(entry -> isMeasured(entry.getKey()))
-        .mapToLong(entry -> entry.getValue().getRemainingCount())
-        .max()
-        .orElseThrow();
+  private void sampleBacklog() {
+    double seconds = (double) remainingCounts.size() / BacklogProgress.SAMPLES_PER_SECOND;
+    double maxFraction = 0;
+    for (int serverIndex : subscribers.listReceiverIndexes()) {
+      double fraction = subscribers.computeRemainingFraction(serverIndex);
+      maxFraction = isMeasured(serverIndex) ? Math.max(maxFraction, fraction) : maxFraction;
+      // The last entry is the time of the sample that follows the last incomplete one.
+      if (fraction > 0) {
+        secondsByReceiver.put(
+            plan.servers().get(serverIndex).id(),
+            seconds + 1.0 / BacklogProgress.SAMPLES_PER_SECOND);
+      }
+    }
+    remainingCounts.add((long) Math.ceil(maxFraction * sideBacklogCount));
   }
 
   private boolean isMeasured(int serverIndex) {

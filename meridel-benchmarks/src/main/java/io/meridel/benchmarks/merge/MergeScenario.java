@@ -19,6 +19,7 @@ record MergeScenario(
     List<String> firstSide,
     List<String> secondSide,
     BacklogShape backlog,
+    Subscribers subscribers,
     boolean oneWay,
     Map<String, Object> sourceSettings,
     long rttMillis,
@@ -64,8 +65,26 @@ record MergeScenario(
             .sum();
   }
 
-  /** What a side wrote during the split. {@code batchBytes} is the size before compression. */
-  record BacklogShape(long messageCount, int producerCount, int streamCount, int batchBytes) {}
+  /**
+   * What a side wrote during the split. Sizes are before compression.
+   *
+   * @param custodyChunkBytes the part of a stream that only one pair of custodians has, or 0 if
+   *     each server of the side has all batches
+   */
+  record BacklogShape(
+      long messageCount,
+      int producerCount,
+      int streamCount,
+      int batchBytes,
+      long custodyChunkBytes) {}
+
+  /**
+   * The subscribers to a backlog.
+   *
+   * @param fullCount the number of receiving servers with a subscriber to everything
+   * @param filteredCount the subscribers to one key at each receiving server
+   */
+  record Subscribers(int fullCount, int filteredCount) {}
 
   /** The cap in each direction between two sites; 0 is unlimited. */
   record Link(String first, String second, long bytesPerSecond) {}
