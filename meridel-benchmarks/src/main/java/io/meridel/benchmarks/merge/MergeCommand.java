@@ -1,5 +1,6 @@
 package io.meridel.benchmarks.merge;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.meridel.benchmarks.Cleanup;
 import io.meridel.benchmarks.CommonOptions;
 import io.meridel.benchmarks.RunningCluster;
@@ -12,6 +13,7 @@ import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.workload.Workload;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.Settings;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +59,7 @@ public final class MergeCommand implements Callable<Integer> {
           Map.entry("--full-subscribers", 0),
           Map.entry("--dir", Path.of("/dev/shm")));
 
+  private static final long RAILWAY_HEAP_BYTES = 8L << 30;
   private static final String RAILWAY_LOG_BUDGET = "4GiB";
 
   @Spec CommandSpec command;
@@ -279,11 +282,21 @@ public final class MergeCommand implements Callable<Integer> {
           }
         });
     common.settings.putIfAbsent("logBudget", RAILWAY_LOG_BUDGET);
-    // Each server gets the threads and the compiler that it would have on a host of its own.
-    common.jvmOptions.addAll(
-        0,
-        List.of(
-            "-XX:ActiveProcessorCount=" + Settings.DEFAULTS.cores(), "-XX:TieredStopAtLevel=4"));
+    // Each server gets the JVM that bin/meridel starts on a host with 8 cores and 32 GiB.
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:ActiveProcessorCount=" + Settings.DEFAULTS.cores(),
+                "-Xmx" + (Math.min(RAILWAY_HEAP_BYTES, machineBytes / 15) >> 20) + "m",
+                "-XX:MaxDirectMemorySize=1t",
+                "-XX:+UseTransparentHugePages",
+                "-XX:TieredStopAtLevel=4"));
+    if (common.jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:+UseG1GC");
+    }
+    common.jvmOptions.addAll(0, options);
   }
 
   private int getSourcesPerSite() {
