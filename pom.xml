@@ -215,6 +215,10 @@
           <configuration>
             <argLine>${meridel.testJvmOptions} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <forkCount>${meridel.forkCount}</forkCount>
+            <environmentVariables>
+              <!-- Without the prefix, Maven evaluates the placeholder to nothing before Surefire sees it. -->
+              <MERIDEL_PORT_BLOCK>0${surefire.forkNumber}</MERIDEL_PORT_BLOCK>
+            </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.server.config.Address;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,17 @@ class PortReservationsTest {
                   .boxed()
                   .flatMap(_ -> Stream.of(first.reserveFreePort(), second.reserveFreePort())))
           .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void otherBlockNeverGetsPortOfStoppedCluster() throws IOException {
+    assertThat(drawAndRelease("1")).doesNotContainAnyElementsOf(drawAndRelease("8"));
+  }
+
+  private static List<Address> drawAndRelease(String block) throws IOException {
+    try (PortReservations reservations = new PortReservations(block)) {
+      return Stream.generate(reservations::reserveFreePort).limit(500).toList();
     }
   }
 
