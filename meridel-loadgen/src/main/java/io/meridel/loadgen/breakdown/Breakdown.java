@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToDoubleBiFunction;
@@ -35,14 +36,19 @@ public final class Breakdown {
     this.plan = plan;
     this.analysis = analysis;
     this.servers = servers;
+    double lastSecond = measure(ServerSamples::getLastSecond).max().orElseThrow();
     List<Phase> events = Phase.listFaults(plan);
+    events.removeIf(fault -> fault.startSecond() >= lastSecond);
     for (Phase fault : List.copyOf(events)) {
       Convergence merge =
           new Convergence(servers, fault.endSecond(), findOfferedRate(fault.endSecond()));
       merges.put(merge.createPhase(merge.findSeconds(90)), merge);
     }
     events.addAll(merges.keySet());
-    phases = Phase.completeSchedule(plan, events);
+    phases =
+        Phase.completeSchedule(plan, events).stream()
+            .filter(phase -> phase.startSecond() < lastSecond)
+            .toList();
   }
 
   public String formatTables() {
@@ -150,13 +156,34 @@ public final class Breakdown {
                 format(
                     "%d",
                     listLatencies(phase, 99).filter(ms -> ms >= Report.LATENCY_LIMIT_MS).count())));
+    rows.add(
+        createRow(
+            "Servers whose host measured the offered rate: over 1 s in some 10 s, all",
+            this::formatLateCapableServers));
     rows.add(createGaugeRow("Peak of held messages", Sample.HELD_COUNT));
+    for (String name : listNames(Sample.HELD_PREFIX)) {
+      rows.add(
+          createGaugeRow("Of those, for " + name.substring(Sample.HELD_PREFIX.length()), name));
+    }
     rows.add(createGaugeRow("Peak of subscriber lag, ms", Sample.SUBSCRIBER_LAG_MILLIS));
     rows.add(
         createPercentileRow(
             "View at the end",
             (server, phase) -> server.getSeries(Sample.VIEW_SIZE).getValueBefore(phase.endSecond()),
             10,
+            50));
+    rows.add(
+        createPercentileRow(
+            "Seconds with a new view",
+            (server, phase) ->
+                server.getSeries(Sample.VIEW_CHANGE_COUNT).computeRate(phase)
+                    * phase.computeSeconds(),
+            50,
+            100));
+    rows.add(
+        createPercentileRow(
+            "Cycles a second",
+            (server, phase) -> server.getSeries(Sample.CYCLE_COUNT).computeRate(phase),
             50));
     rows.add(
         createRow(
@@ -274,6 +301,20 @@ public final class Breakdown {
       counts[!hasConverged ? 2 : result.seconds() <= 2 * limitSeconds ? 0 : isInOwnLimit ? 1 : 2]++;
     }
     return format("%d / %d / %d", counts[0], counts[1], counts[2]);
+  }
+
+  private String formatLateCapableServers(Phase phase) {
+    Map<String, Double> p99sMs =
+        analysis.computeWorstP99sMs((int) phase.startSecond(), (int) Math.ceil(phase.endSecond()));
+    List<Double> capable =
+        servers.stream()
+            .filter(server -> server.capacity >= findOfferedRate(phase.startSecond()))
+            .map(server -> p99sMs.get(server.id))
+            .filter(Objects::nonNull)
+            .toList();
+    return format(
+        "%d / %d",
+        capable.stream().filter(ms -> ms >= Report.LATENCY_LIMIT_MS).count(), capable.size());
   }
 
   private double findOfferedRate(double second) {

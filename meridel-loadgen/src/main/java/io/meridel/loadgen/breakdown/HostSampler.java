@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,8 @@ public final class HostSampler implements AutoCloseable {
   private final long startEpochSecond;
   private final MeridelDriver driver;
   private final Path file;
+  private final Map<Integer, String> viewIdsByServer = new HashMap<>();
+  private final Map<Integer, Long> viewChangeCounts = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("sampler").daemon().factory());
@@ -59,6 +62,7 @@ public final class HostSampler implements AutoCloseable {
       counters.put(Sample.STORED_COUNT, driver.countStored(serverIndex));
       if (status != null) {
         addStatus(status, counters, gauges);
+        counters.put(Sample.VIEW_CHANGE_COUNT, countViewChanges(serverIndex, status));
         addProcessCounters(status.at("/process/pid").asLong(), counters);
       }
       Sample sample = new Sample(plan.servers().get(serverIndex).id(), second, counters, gauges);
@@ -72,6 +76,12 @@ public final class HostSampler implements AutoCloseable {
       LoggerFactory.getLogger(HostSampler.class)
           .warn("cannot add a sample to {}: {}", file, e.toString());
     }
+  }
+
+  private long countViewChanges(int serverIndex, JsonNode status) {
+    String viewId = status.at("/view/id").asText();
+    boolean hasChanged = !viewId.equals(viewIdsByServer.put(serverIndex, viewId));
+    return viewChangeCounts.merge(serverIndex, hasChanged ? 1L : 0L, Long::sum);
   }
 
   private static void addHostTimes(Map<String, Long> counters) throws IOException {
@@ -102,6 +112,16 @@ public final class HostSampler implements AutoCloseable {
     }
     gauges.put(Sample.DELIVERED_COUNT, status.path("deliveredCount").asLong());
     gauges.put(Sample.HELD_COUNT, status.path("heldCount").asLong());
+    for (JsonNode held : status.path("held")) {
+      gauges.merge(
+          Sample.HELD_PREFIX + held.path("reason").asText(),
+          held.path("count").asLong(),
+          Long::sum);
+    }
+    status
+        .path("admission")
+        .forEachEntry((name, value) -> gauges.put(Sample.ADMISSION_PREFIX + name, value.asLong()));
+    counters.put(Sample.CYCLE_COUNT, status.at("/process/cycleCount").asLong());
     gauges.put(Sample.VIEW_SIZE, (long) status.at("/view/members").size());
     gauges.put(Sample.EJECTED, status.at("/admission/ejected").asLong());
     gauges.put(

@@ -48,6 +48,18 @@ public record Sample(
 
   static final String DELIVERED_COUNT = "deliveredCount";
   static final String HELD_COUNT = "heldCount";
+
+  /** A reason of the status field {@code held} follows. */
+  static final String HELD_PREFIX = "held.";
+
+  /** A number of the status field {@code admission} follows. */
+  static final String ADMISSION_PREFIX = "admission.";
+
+  static final String CYCLE_COUNT = "cycleCount";
+
+  /** The samples whose view differed from the previous sample's. */
+  static final String VIEW_CHANGE_COUNT = "viewChangeCount";
+
   static final String VIEW_SIZE = "viewSize";
   static final String EJECTED = "ejected";
   static final String SUBSCRIBER_LAG_MILLIS = "subscriberLagMillis";

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
@@ -160,6 +161,19 @@ public final class Analysis {
   public DoubleStream computePercentilesMs(int fromSecond, int toSecond, int percent) {
     return measuredServers.stream()
         .mapToDouble(server -> server.computePercentileMs(fromSecond, toSecond, percent));
+  }
+
+  /** Computes each server's highest p99 among the intervals of 10 s that cover the seconds. */
+  public Map<String, Double> computeWorstP99sMs(int fromSecond, int toSecond) {
+    Map<String, Double> p99sByServer = new TreeMap<>();
+    for (int second = fromSecond; second < toSecond; second += TimelyCounts.INTERVAL_SECONDS) {
+      int intervalEnd = Math.min(toSecond, second + TimelyCounts.INTERVAL_SECONDS);
+      for (ServerSeries server : measuredServers) {
+        p99sByServer.merge(
+            server.id, server.computePercentileMs(second, intervalEnd, 99), Math::max);
+      }
+    }
+    return p99sByServer;
   }
 
   private Report.Interval computeInterval(int second, Map<String, Double> worstP99ByServer) {

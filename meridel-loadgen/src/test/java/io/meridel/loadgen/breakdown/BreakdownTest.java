@@ -58,6 +58,7 @@ class BreakdownTest {
             "| 5.0 at 6,000 msg/s |",
             "| 9.0 / 9.0 / 9.0 / never |",
             "| 18 / 1 / 1 |",
+            "over 1 s in some 10 s, all | 0 / 20 | 0 / 20 | 0 / 20 | 0 / 20 |",
             "| Server computing | 0.50 | 0.50 | 0.50 | 0.49 |",
             "| Backlog waited for: range (servers: 50%, 90%, highest) | 0 / 0 / 0 | 0 / 0 / 0 | 25 / 25 / 25 |",
             "| s0 | never | 5.0 | 20,000 | 6,000 | 75 / 25 | 0 / 0 | range 25 | 0 | restarted |",
