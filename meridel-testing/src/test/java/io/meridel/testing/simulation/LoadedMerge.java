@@ -3,6 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
+import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,13 +11,17 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * An even split and its merge under a load that never changes. Every server has a subscriber to
+ * A split and its merge under a load that never changes, half of which the first site sends. Every
+ * server has a subscriber to
  * everything, which has the capacity of the median host of
  * journal/where-the-time-goes-0.3.0-full-size.md. A sixteenth of the hosts have half of the
  * processor time, and some subscribers stall before the heal.
@@ -27,17 +32,18 @@ final class LoadedMerge {
 
   private static final int HOSTS_PER_SLOW_HOST = 16;
   private static final int HOSTS_PER_STALLED_SUBSCRIBER = 64;
-  private static final int MESSAGES_PER_SECOND = 560;
-  private static final int PAYLOAD_BYTES = 600;
+  private static final int SMALL_SITE_SIZE = 2;
+  private static final long DOWNTIME_MICROS = 6 * SECOND;
 
-  /**
-   * A message stands for 270 real ones. Most of their cost is charged at its delivery, since a
-   * range of backlog would otherwise block the protocol thread for as long as 270 of them.
-   */
-  private static final long DELIVERY_NANOS = 300_000;
+  /** The simulator's time grows with the batches, so one message stands for a thousand. */
+  private static final int MESSAGES_PER_SECOND = 130;
 
-  private static final CpuModel CPU_MODEL =
-      new CpuModel(110_000, 8_000, 10_000, 25_000, 5, 75_000, 2000);
+  private static final int HOT_STREAM_COUNT = 5;
+
+  /** The parts of a protocol thread that delivery and the load's frames take at the full load. */
+  private static final double DELIVERY_UTILIZATION = 0.17;
+
+  private static final double TRANSFER_UTILIZATION = 0.01;
 
   private static final long POLL_INTERVAL_MICROS = 250 * MILLISECOND;
 
@@ -50,7 +56,33 @@ final class LoadedMerge {
   enum HostKind {
     NORMAL,
     SLOW,
-    STALLED_SUBSCRIBER
+    STALLED_SUBSCRIBER,
+
+    /** Is killed during the merge, and starts again. */
+    KILLED
+  }
+
+  /** A scenario assigns the fields that matter to it. */
+  static final class Options {
+    final List<Integer> siteSizes;
+    final long splitMicros;
+
+    /** The sites on the side of the first one. */
+    int firstSideSiteCount;
+
+    /** With 630,000, the load has the 82 MB/s of the real one. */
+    int payloadBytes = 2400;
+
+    /** The time in which the load writes one log budget. */
+    int budgetSeconds = 50;
+
+    Set<String> killedServers = Set.of();
+
+    Options(int siteCount, int serverCount, long splitMicros) {
+      this.siteSizes = new ArrayList<>(Settings.createWideArea(siteCount, serverCount).siteSizes);
+      this.splitMicros = splitMicros;
+      this.firstSideSiteCount = siteCount / 2;
+    }
   }
 
   /** One server and its subscriber. */
@@ -87,7 +119,7 @@ final class LoadedMerge {
     }
 
     private void recordDelivery(SimulatedSubscriber.Delivery delivery) {
-      server.getCpu().chargeWork(DELIVERY_NANOS);
+      server.getCpu().chargeWork((long) (DELIVERY_UTILIZATION * 1e9 / MESSAGES_PER_SECOND));
       SentMessage message = delivery.message();
       if (message.sendMicros >= healMicros
           && message.sendMicros < mergeEndMicros
@@ -102,69 +134,77 @@ final class LoadedMerge {
     }
 
     private long getDeliveredCount() {
-      return ((ProtocolNode) server.getNode()).getParts().counts.getDeliveredCount();
+      return server.isRunning() ? getParts().counts.getDeliveredCount() : 0;
+    }
+
+    private NodeAssembly getParts() {
+      return ((ProtocolNode) server.getNode()).getParts();
     }
   }
 
   final Scenario scenario;
   final List<Host> hosts = new ArrayList<>();
   private final Simulation simulation;
-  private final int siteCount;
-  private final long splitMicros;
+  private final Options options;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Runnable> restoreActions = new ArrayList<>();
   private long healMicros = Long.MAX_VALUE;
   private long mergeEndMicros = Long.MAX_VALUE;
 
-  LoadedMerge(int siteCount, int serverCount, long splitMicros) {
-    this.siteCount = siteCount;
-    this.splitMicros = splitMicros;
-    Settings settings = Settings.createWideArea(siteCount, serverCount).limitBudget(16 << 20);
-    settings.cpuModel = CPU_MODEL;
-    settings.cacheBytes = 8 << 20;
-    settings.spaceCheckIntervalMicros = SECOND;
-    scenario = new Scenario(settings);
+  LoadedMerge(Options options) {
+    this.options = options;
+    scenario = new Scenario(createSettings(options));
     simulation = scenario.simulation;
     List<SimulatedServer> servers = new ArrayList<>(simulation.getServers());
     Collections.shuffle(servers, new Random(simulation.getRandom().nextLong()));
-    int slowCount = Math.ceilDiv(serverCount, HOSTS_PER_SLOW_HOST);
-    int faultyCount = slowCount + Math.ceilDiv(serverCount, HOSTS_PER_STALLED_SUBSCRIBER);
+    int slowCount = Math.ceilDiv(servers.size(), HOSTS_PER_SLOW_HOST);
+    int faultyCount = slowCount + Math.ceilDiv(servers.size(), HOSTS_PER_STALLED_SUBSCRIBER);
+    int assignedCount = 0;
     for (SimulatedServer server : servers) {
-      HostKind kind = hosts.size() < faultyCount ? HostKind.STALLED_SUBSCRIBER : HostKind.NORMAL;
-      hosts.add(new Host(server, hosts.size() < slowCount ? HostKind.SLOW : kind));
+      HostKind kind = HostKind.NORMAL;
+      if (options.killedServers.contains(server.getName())) {
+        kind = HostKind.KILLED;
+      } else if (assignedCount < faultyCount
+          && options.siteSizes.get(server.getSiteIndex()) > SMALL_SITE_SIZE) {
+        kind = assignedCount++ < slowCount ? HostKind.SLOW : HostKind.STALLED_SUBSCRIBER;
+      }
+      hosts.add(new Host(server, kind));
     }
-    for (int site = 0; site < siteCount; site++) {
-      int siteIndex = site;
-      streamHosts(HostKind.NORMAL)
-          .filter(host -> host.server.getSiteIndex() == siteIndex)
-          .limit(2)
-          .forEach(
-              host ->
-                  clients.add(
-                      scenario.startTraffic(
-                          host.server, MESSAGES_PER_SECOND / siteCount / 2, 1, PAYLOAD_BYTES)));
+    startPublishers(0, HOT_STREAM_COUNT, MESSAGES_PER_SECOND / 2);
+    int otherSiteCount = options.siteSizes.size() - 1;
+    for (int siteIndex = 1; siteIndex <= otherSiteCount; siteIndex++) {
+      startPublishers(siteIndex, 1, MESSAGES_PER_SECOND / 2 / otherSiteCount);
     }
   }
 
-  /** Returns the backlog divided by the capacity that the load leaves on a normal host. */
+  /** Returns the backlog of {@code host} divided by the capacity that the load leaves on it. */
+  long computeLimitMicros(Host host) {
+    double firstSideShare =
+        0.5 + 0.5 * (options.firstSideSiteCount - 1) / (options.siteSizes.size() - 1);
+    double missedShare = isOnFirstSide(host.server) ? 1 - firstSideShare : firstSideShare;
+    return (long) (options.splitMicros * missedShare / (CAPACITY_TO_LOAD - 1));
+  }
+
+  /** Returns the limit of the side with the larger backlog. */
   long computeLimitMicros() {
-    return (long) (splitMicros / 2.0 / (CAPACITY_TO_LOAD - 1));
+    return hosts.stream().mapToLong(this::computeLimitMicros).max().orElseThrow();
   }
 
-  /** Splits and heals, and runs until the normal hosts have converged or for five limits. */
+  /** Splits and heals, and runs until the normal and the killed hosts have converged or for five limits. */
   void runMerge() {
     scenario.runFor(2 * SECOND);
     streamHosts(HostKind.STALLED_SUBSCRIBER)
         .forEach(host -> restoreActions.add(host.subscriber.pause()));
     Runnable heal =
         scenario.isolate(simulation.getServers().stream().filter(this::isOnFirstSide).toList());
-    scenario.runFor(splitMicros);
+    scenario.runFor(options.splitMicros);
     heal.run();
     healMicros = simulation.getNowMicros();
+    streamHosts(HostKind.KILLED).forEach(this::scheduleRestart);
     ArrayDeque<Long> sentCounts = new ArrayDeque<>();
     long elapsedMicros = 0;
     while (elapsedMicros < 5 * computeLimitMicros()
-        && streamHosts(HostKind.NORMAL)
+        && Stream.concat(streamHosts(HostKind.NORMAL), streamHosts(HostKind.KILLED))
             .anyMatch(host -> host.convergenceMicros == Long.MAX_VALUE)) {
       sentCounts.add(clients.stream().mapToLong(SimulatedClient::getUnrefusedCount).sum());
       if (sentCounts.size() > CONVERGED_LAG_MICROS / POLL_INTERVAL_MICROS) {
@@ -194,10 +234,10 @@ final class LoadedMerge {
     hosts.forEach(host -> host.subscriber.setMessagesPerSecond(1_000_000));
     scenario.finish();
     System.out.printf(Locale.ROOT, "limit: %d ms%n", computeLimitMicros() / MILLISECOND);
-    for (HostKind kind : HostKind.values()) {
+    for (HostKind kind : hosts.stream().map(host -> host.kind).distinct().sorted().toList()) {
       System.out.printf(
           Locale.ROOT,
-          "%d %s: converged after %s ms, live p99 %s ms (median, 75%%, 90%%, last)%n",
+          "%d %s: converged after %s ms, live p99 %s ms (25%%, median, 75%%, 90%%, last)%n",
           streamHosts(kind).count(),
           kind,
           listQuantiles(kind, host -> Math.min(host.convergenceMicros / MILLISECOND, 999_999)),
@@ -209,13 +249,59 @@ final class LoadedMerge {
     return hosts.stream().filter(host -> host.kind == kind);
   }
 
+  private static Settings createSettings(Options options) {
+    long bytesPerSecond = (long) MESSAGES_PER_SECOND * options.payloadBytes;
+    Settings settings =
+        new Settings(options.siteSizes).limitBudget(options.budgetSeconds * bytesPerSecond);
+    settings.minRoundTripMicros = 20 * MILLISECOND;
+    settings.maxRoundTripMicros = 80 * MILLISECOND;
+    long kibibyteNanos = (long) (TRANSFER_UTILIZATION * 1e9 * 1024 / bytesPerSecond);
+    settings.cpuModel = new CpuModel(110_000, 8_000, 10_000, kibibyteNanos, 5, 75_000, 3000);
+    settings.cacheBytes = 4 * bytesPerSecond;
+    settings.streamPerServer = true;
+    settings.spaceCheckIntervalMicros = SECOND;
+    return settings;
+  }
+
+  /** Each server that has a publisher writes a stream. */
+  private void startPublishers(int siteIndex, int maxCount, int messagesPerSecond) {
+    List<Host> siteHosts =
+        streamHosts(HostKind.NORMAL)
+            .filter(host -> host.server.getSiteIndex() == siteIndex)
+            .limit(maxCount)
+            .toList();
+    for (Host host : siteHosts) {
+      clients.add(
+          scenario.startTraffic(
+              host.server, messagesPerSecond / siteHosts.size(), 1, options.payloadBytes));
+    }
+  }
+
+  private void scheduleRestart(Host host) {
+    long delayMicros = simulation.getRandom().nextLong(SECOND, computeLimitMicros(host) / 2 + 2 * SECOND);
+    simulation.schedule(delayMicros, host.server::kill);
+    simulation.schedule(delayMicros + DOWNTIME_MICROS, host.server::start);
+  }
+
   private boolean isOnFirstSide(SimulatedServer server) {
-    return server.getSiteIndex() < siteCount / 2;
+    return server.getSiteIndex() < options.firstSideSiteCount;
+  }
+
+  /** Returns the mean of the normal hosts' times for each reason that took any. */
+  private Map<String, Long> computeMeanWaitMillis() {
+    Map<String, Long> millisByReason = new TreeMap<>();
+    streamHosts(HostKind.NORMAL)
+        .map(host -> host.getParts().deliverer.getBacklogWaitMillis())
+        .forEach(waits -> waits.forEach((reason, millis) -> millisByReason.merge(reason, millis, Long::sum)));
+    long hostCount = streamHosts(HostKind.NORMAL).count();
+    millisByReason.replaceAll((_, millis) -> millis / hostCount);
+    millisByReason.values().removeIf(millis -> millis == 0);
+    return millisByReason;
   }
 
   private List<Long> listQuantiles(HostKind kind, ToLongFunction<Host> value) {
     long[] sorted = streamHosts(kind).mapToLong(value).sorted().toArray();
-    return IntStream.of(50, 75, 90, 100)
+    return IntStream.of(25, 50, 75, 90, 100)
         .mapToObj(percent -> sorted[Math.ceilDiv(sorted.length * percent, 100) - 1])
         .toList();
   }
@@ -223,7 +309,7 @@ final class LoadedMerge {
   private void printProgress(long elapsedMicros, long sentCount, List<Long> previousBusyMicros) {
     System.out.printf(
         Locale.ROOT,
-        "%3d s: backlog %s, busy %s%%, view %s%n",
+        "%3d s: backlog %s, busy %s%%, view %s, waited %s ms%n",
         elapsedMicros / SECOND,
         listQuantiles(HostKind.NORMAL, host -> sentCount - host.getDeliveredCount()),
         listQuantiles(
@@ -232,6 +318,7 @@ final class LoadedMerge {
                 (host.server.getCpu().getBusyMicros() - previousBusyMicros.get(hosts.indexOf(host)))
                     * 100
                     / POLL_INTERVAL_MICROS),
-        listQuantiles(HostKind.NORMAL, host -> host.server.getNode().getViewMembers().size()));
+        listQuantiles(HostKind.NORMAL, host -> host.server.getNode().getViewMembers().size()),
+        computeMeanWaitMillis());
   }
 }
