@@ -22,6 +22,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Backlog as ranges from many holders](range-fetch.md)
 - [The bulk path](bulk-path.md)
 - [Nothing waits for the slowest](nothing-waits-for-the-slowest.md)
+- [Pacing under noise](pacing-under-noise.md)
 - [Paced merges](paced-merges.md)
 - [Three limits for backlog](backlog-limits.md)
 - [Backlog flow control](backlog-flow-control.md)

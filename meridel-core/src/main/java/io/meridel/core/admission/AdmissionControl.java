@@ -122,8 +122,15 @@ public final class AdmissionControl {
         sequencingDelayMicros.getAsLong() - fixedDelayMicros - SEAL_DELAY_MICROS;
     boolean acknowledging = canAcknowledge.getAsBoolean();
     context.getLoad().setSequencingLagMicros(acknowledging ? LAG_PER_DELAY * sequencingMicros : 0);
-    long delayMicros = acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
-    context.getLoad().setCongestionRatio((double) delayMicros / RateController.TARGET_DELAY_MICROS);
+    long rawDelayMicros =
+        acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
+    double scaledDelayMicros = rawDelayMicros / computeToleranceFactor();
+    context.getLoad().setCongestionRatio(scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
+    // Fairness lets a limit grow, but never by slow start.
+    long delayMicros =
+        Math.max(
+            (long) scaledDelayMicros,
+            Math.min(rawDelayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
     controller.update(
         new RateController.Sample(
             delayMicros, computePropagationMicros(), computeUsedRate(), computeInitialRate()),
@@ -238,16 +245,11 @@ public final class AdmissionControl {
     long lagMicros =
         (Math.max(load.getMedianLagMicros(), computeBusyLagMicros()) - fixedDelayMicros)
             / LAG_PER_DELAY;
-    long delayMicros =
-        Math.max(
-                Math.max(sequencingMicros, load.getQueueDelayMicros())
-                    - OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros(),
-                lagMicros)
-            - computeRelayDelayMicros();
-    // Fairness lets a limit grow, but never by slow start.
     return Math.max(
-        (long) ((double) delayMicros / computeToleranceFactor()),
-        Math.min(delayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
+            Math.max(sequencingMicros, load.getQueueDelayMicros())
+                - OWN_RELAY_DELAY_COUNT * computeRelayDelayMicros(),
+            lagMicros)
+        - computeRelayDelayMicros();
   }
 
   /** A single site needs no reports from others, and its acknowledgements show its load at once. */

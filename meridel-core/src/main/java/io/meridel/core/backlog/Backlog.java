@@ -10,6 +10,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.Collection;
+import java.util.Objects;
 
 /**
  * Moves the batches that are too old for the relay trees, as ranges from many holders. See
@@ -106,6 +107,11 @@ public final class Backlog {
       return BacklogWaits.Reason.DISK;
     }
     return backlog.hasHolder(next) ? BacklogWaits.Reason.CREDIT : BacklogWaits.Reason.HOLDER;
+  }
+
+  /** Describes what the next batch of a fetched stream waits for. */
+  public String describeWait(StreamState stream) {
+    return Objects.requireNonNull(fetcher.find(stream.getId())).describeWait();
   }
 
   /** Notes that the received prefix of {@code stream} has grown. */

@@ -31,22 +31,25 @@ final class HolderDirectory {
   /** Bounds the time that one answer takes of the protocol thread. */
   private static final int MAX_SCANNED_BATCHES = 8192;
 
-  private record Block(List<StreamRange> ranges, long scannedAt) {}
+  /** The stored {@code ranges} of a block while the stream had the given prefixes. */
+  private record Block(List<StreamRange> ranges, long received, long trimmed, long scannedAt) {}
 
   /** An answer in progress. */
   private static final class Scan {
     final Peer sender;
     final RangeFrame.HolderQuery query;
     final long received;
+    final long trimmed;
     final RangeSet ranges = new RangeSet();
     long nextSequence;
     long prefetchedSequence;
     int batchCount;
 
-    Scan(Peer sender, RangeFrame.HolderQuery query, long received) {
+    Scan(Peer sender, RangeFrame.HolderQuery query, StreamState stream) {
       this.sender = sender;
       this.query = query;
-      this.received = received;
+      this.received = stream.getReceived();
+      this.trimmed = stream.getTrimmed();
       this.nextSequence = query.extent().firstSequence();
     }
   }
@@ -68,7 +71,7 @@ final class HolderDirectory {
     }
     StreamState stream = streams.find(query.stream());
     if (stream != null && stream.getReceived() >= query.extent().firstSequence()) {
-      continueScan(new Scan(sender, query, stream.getReceived()));
+      continueScan(new Scan(sender, query, stream));
     }
   }
 
@@ -82,6 +85,7 @@ final class HolderDirectory {
               holdings.stream(),
               holdings.scannedSequence(),
               holdings.received(),
+              holdings.trimmed(),
               holdings.extents(),
               returnPath.subList(0, returnPath.size() - 1),
               Stream.concat(Stream.of(sender.getId()), holdings.hops().stream()).toList()));
@@ -122,7 +126,7 @@ final class HolderDirectory {
     while (scan.nextSequence <= last && scan.batchCount < MAX_SCANNED_BATCHES) {
       StreamRange range = computeBlock(scan.query.stream(), scan.nextSequence);
       Block block = blocks.get(range);
-      if (block == null || context.getAge(block.scannedAt()) > Timing.LEASE_DURATION_MICROS) {
+      if (block == null || isOutdated(block, range, scan)) {
         if (scan.prefetchedSequence != scan.nextSequence) {
           scan.prefetchedSequence = scan.nextSequence;
           if (context.getLog().prefetchLocations(range, () -> continueScan(scan))) {
@@ -140,6 +144,7 @@ final class HolderDirectory {
               scan.query.stream(),
               Math.min(scan.nextSequence - 1, scan.received),
               scan.received,
+              scan.trimmed,
               scan.ranges
                   .streamRanges()
                   .map(range -> new RangeFrame.Extent(range.firstSequence(), range.lastSequence()))
@@ -147,6 +152,13 @@ final class HolderDirectory {
               scan.query.returnPath(),
               List.of()));
     }
+  }
+
+  private boolean isOutdated(Block block, StreamRange range, Scan scan) {
+    return context.getAge(block.scannedAt()) > Timing.LEASE_DURATION_MICROS
+        || block.received() < Math.min(scan.received, range.lastSequence())
+        || (block.trimmed() < Math.min(scan.trimmed, range.lastSequence())
+            && scan.trimmed >= range.firstSequence());
   }
 
   private Block scanBlock(Scan scan, StreamRange range) {
@@ -161,12 +173,10 @@ final class HolderDirectory {
         undamaged.add(batch);
       }
     }
-    Block block = new Block(undamaged.listRanges(), context.getNow());
-    if (range.lastSequence() <= scan.received) {
-      blocks.putLast(range, block);
-      if (blocks.size() > MAX_CACHED_BLOCKS) {
-        blocks.pollFirstEntry();
-      }
+    Block block = new Block(undamaged.listRanges(), scan.received, scan.trimmed, context.getNow());
+    blocks.putLast(range, block);
+    if (blocks.size() > MAX_CACHED_BLOCKS) {
+      blocks.pollFirstEntry();
     }
     return block;
   }

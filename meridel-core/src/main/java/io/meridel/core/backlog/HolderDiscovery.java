@@ -16,6 +16,7 @@ import java.util.List;
  * those have not sufficed.
  */
 final class HolderDiscovery {
+  private static final int MIN_BLOCKS_PER_QUERY = 3;
   private static final int MAX_BLOCKS_PER_QUERY = 32;
   private static final long MAX_RETRY_INTERVAL_MICROS = 4 * SECOND;
 
@@ -71,13 +72,13 @@ final class HolderDiscovery {
   private void sendQuery(long first, long messageCount) {
     long blockCount =
         Math.clamp(
-            Math.ceilDiv(messageCount, HolderDirectory.BLOCK_MESSAGES), 1, MAX_BLOCKS_PER_QUERY);
+            Math.ceilDiv(messageCount, HolderDirectory.BLOCK_MESSAGES),
+            MIN_BLOCKS_PER_QUERY,
+            MAX_BLOCKS_PER_QUERY);
+    // It extends beyond the known prefix, or each batch of a growing stream would cause a query.
     long last =
-        Math.min(
-            stream.getKnown(),
-            (first / HolderDirectory.BLOCK_MESSAGES + blockCount + 1)
-                    * HolderDirectory.BLOCK_MESSAGES
-                - 1);
+        (first / HolderDirectory.BLOCK_MESSAGES + blockCount + 1) * HolderDirectory.BLOCK_MESSAGES
+            - 1;
     RangeFrame.Extent extent = new RangeFrame.Extent(first, last);
     queriedSequence = Math.max(queriedSequence, last);
     queriedAt = context.getNow();

@@ -14,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which servers have which parts of one stream. A server is presumed to have all of its received
- * prefix, until it names a part that it lacks. Below that <b>floor</b> only its extents count. A
- * server that has named none is presumed to have trimmed as much as any other. All of this is a
- * hint, which an answer corrects.
+ * prefix, until it names a part that it lacks. Below that <b>floor</b> only its extents count.
+ *
+ * <p>The logs of all servers turn over at about the same time, and asking one after another would
+ * take a round trip for each. So a server of another site, and one that has named no floor, is
+ * presumed to have trimmed as much as any other. All of this is a hint, which an answer corrects.
  */
 final class HolderMap {
   /** {@code path} leads to all messages from a given one up to {@code lastSequence}. */
@@ -26,6 +28,9 @@ final class HolderMap {
     final RangeSet extents = new RangeSet();
     long received;
     long floor;
+
+    /** The extents up to here are custody. Those above are history, which it may trim next. */
+    long trimmed;
   }
 
   private final StreamState stream;
@@ -58,6 +63,7 @@ final class HolderMap {
   void recordPosition(HolderPath path, RangeFrame.Position position) {
     recordPrefix(path, position.received());
     scattered |= position.trimmed() > stream.getReceived();
+    maxTrimmed = Math.max(maxTrimmed, position.trimmed());
   }
 
   /**
@@ -86,14 +92,21 @@ final class HolderMap {
     knowledge.extents.remove(new StreamRange(stream.getId(), first, extentEnd));
     if (first <= position.received()) {
       scattered = true;
-      maxTrimmed = Math.max(maxTrimmed, position.trimmed());
       raiseFloor(knowledge, Math.max(position.trimmed(), range.lastSequence()));
+    }
+    if (first <= position.trimmed()) {
+      forgetHistory(path, position.trimmed());
     }
   }
 
   void recordHoldings(HolderPath path, RangeFrame.Holdings holdings) {
     Knowledge knowledge = getKnowledge(path);
     knowledge.received = holdings.received();
+    if (holdings.trimmed() > knowledge.trimmed) {
+      removeHistory(knowledge, holdings.trimmed());
+      knowledge.trimmed = holdings.trimmed();
+    }
+    maxTrimmed = Math.max(maxTrimmed, holdings.trimmed());
     raiseFloor(knowledge, holdings.scannedSequence());
     for (RangeFrame.Extent extent : holdings.extents()) {
       knowledge.extents.add(
@@ -111,25 +124,25 @@ final class HolderMap {
     List<Holder> holders = new ArrayList<>();
     knowledgeByPath.forEach(
         (path, knowledge) -> {
-          long lastSequence = findLastHeld(knowledge, sequence);
+          long lastSequence = findLastHeld(path, knowledge, sequence);
           if (lastSequence >= sequence && path.peer().isResponsive()) {
             holders.add(new Holder(path, lastSequence));
           }
         });
     if (sequence <= dependentSequence
         && holders.stream().anyMatch(holder -> holder.path().equals(dependentPath))) {
-      holders.removeIf(
-          holder -> holder.path().countRemoteHops() > 0 && !holder.path().equals(dependentPath));
+      holders.removeIf(holder -> holder.path().isRemote() && !holder.path().equals(dependentPath));
     }
     return holders;
   }
 
   /** Returns whether {@code peer} has received {@code sequence} and is not known to have it. */
   boolean hasReleased(Peer peer, long sequence) {
-    Knowledge knowledge = knowledgeByPath.get(HolderPath.createDirect(peer));
+    HolderPath path = HolderPath.createDirect(peer);
+    Knowledge knowledge = knowledgeByPath.get(path);
     return knowledge != null
         && sequence <= knowledge.floor
-        && findLastHeld(knowledge, sequence) < sequence;
+        && findLastHeld(path, knowledge, sequence) < sequence;
   }
 
   /** Forgets what no longer concerns a missing message. */
@@ -139,9 +152,28 @@ final class HolderMap {
     knowledgeByPath.values().forEach(knowledge -> knowledge.extents.remove(received));
   }
 
-  private long findLastHeld(Knowledge knowledge, long sequence) {
+  /** Drops the history up to {@code trimmed} of the servers on the same side as {@code origin}. */
+  private void forgetHistory(HolderPath origin, long trimmed) {
+    knowledgeByPath.forEach(
+        (path, knowledge) -> {
+          if (path.isRemote() == origin.isRemote()) {
+            removeHistory(knowledge, trimmed);
+          }
+        });
+  }
+
+  private void removeHistory(Knowledge knowledge, long trimmed) {
+    if (knowledge.trimmed < trimmed) {
+      knowledge.extents.remove(new StreamRange(stream.getId(), knowledge.trimmed + 1, trimmed));
+    }
+  }
+
+  private long findLastHeld(HolderPath path, Knowledge knowledge, long sequence) {
     long absent = knowledge.extents.findFirstAbsent(stream.getId(), sequence);
-    long floor = knowledge.floor > 0 ? knowledge.floor : maxTrimmed;
+    long floor =
+        knowledge.floor == 0 || path.isRemote()
+            ? Math.max(knowledge.floor, maxTrimmed)
+            : knowledge.floor;
     return absent > floor ? Math.max(absent - 1, knowledge.received) : absent - 1;
   }
 

@@ -18,6 +18,10 @@ public record HolderPath(Peer peer, List<Long> hops) {
     return peer.isLocal() && !hops.isEmpty();
   }
 
+  boolean isRemote() {
+    return countRemoteHops() > 0;
+  }
+
   /** Returns 0 inside the site, and more for each link that the batches cross outside it. */
   int countRemoteHops() {
     return peer.isLocal() && hops.isEmpty() ? 0 : 1 + hops.size();

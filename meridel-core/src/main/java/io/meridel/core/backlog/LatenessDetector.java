@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LatenessDetector {
   private static final long MIN_DELAY_MICROS = 100 * MILLISECOND;
+  private static final long MAX_STALL_MICROS = 300 * MILLISECOND;
   private static final int USUAL_LATENCIES = 3;
   private static final double LATENCY_WEIGHT = 0.1;
 
@@ -41,6 +42,14 @@ final class LatenessDetector {
   /** {@code slackMicros} covers the round trip and this server's own delays. */
   boolean isLate(OpenRequest request, long now, long slackMicros) {
     return isOvertaken(request) && now - request.sentAt > computeLimitMicros(slackMicros);
+  }
+
+  /**
+   * Returns whether a request for which delivery has waited for {@code stallMicros} is late however
+   * high the usual latency is. That stays high after a burst, since a stall gives no samples.
+   */
+  boolean isStalled(OpenRequest request, long stallMicros, long slackMicros) {
+    return isOvertaken(request) && stallMicros > MAX_STALL_MICROS + slackMicros;
   }
 
   /** Returns whether the path of a late request is slow throughout, and not just delayed once. */

@@ -45,6 +45,23 @@ final class PathSelector {
       @Nullable LinkWindow window,
       boolean delegated) {}
 
+  private record Candidate(
+      Holder holder,
+      boolean penalized,
+      int remoteHopCount,
+      boolean ejected,
+      boolean avoidedRelay,
+      boolean preferred,
+      double delayMicros) {}
+
+  private static final Comparator<Candidate> PREFERENCE =
+      Comparator.comparing(Candidate::penalized)
+          .thenComparingInt(Candidate::remoteHopCount)
+          .thenComparing(Candidate::ejected)
+          .thenComparing(Candidate::avoidedRelay)
+          .thenComparing(candidate -> !candidate.preferred())
+          .thenComparingDouble(Candidate::delayMicros);
+
   private final Context context;
   private final Links links;
   private final CurrentView view;
@@ -166,9 +183,7 @@ final class PathSelector {
   /** A failure from before a link healed says nothing about its path. */
   boolean isPenalized(HolderPath path) {
     PathStatistics statistics = statisticsByPath.get(path);
-    return statistics != null
-        && statistics.isPenalized()
-        && statistics.getFailedAt() >= path.peer().getLiveSince();
+    return statistics != null && isPenalized(path, statistics);
   }
 
   void tick() {
@@ -182,18 +197,28 @@ final class PathSelector {
    */
   private @Nullable Holder selectHolder(
       StreamState stream, List<Holder> holders, Predicate<HolderPath> preferred) {
-    return holders.stream()
-        .filter(holder -> !hasJustFailed(holder.path()))
-        .min(
-            Comparator.comparing(
-                Holder::path,
-                Comparator.comparing(this::isPenalized)
-                    .thenComparingInt(HolderPath::countRemoteHops)
-                    .thenComparing(path -> path.peer().getState().ejected())
-                    .thenComparing(path -> isAvoidedRelay(stream, path))
-                    .thenComparing(path -> !preferred.test(path))
-                    .thenComparingDouble(path -> getStatistics(path).estimateDelayMicros())))
-        .orElse(null);
+    Candidate best = null;
+    for (Holder holder : holders) {
+      HolderPath path = holder.path();
+      PathStatistics statistics = getStatistics(path);
+      if (context.getAge(statistics.getFailedAt()) >= Timing.RETRY_INTERVAL_MICROS) {
+        Candidate candidate =
+            new Candidate(
+                holder,
+                isPenalized(path, statistics),
+                path.countRemoteHops(),
+                path.peer().getState().ejected(),
+                isAvoidedRelay(stream, path),
+                preferred.test(path),
+                statistics.estimateDelayMicros());
+        best = best == null || PREFERENCE.compare(candidate, best) < 0 ? candidate : best;
+      }
+    }
+    return best == null ? null : best.holder();
+  }
+
+  private static boolean isPenalized(HolderPath path, PathStatistics statistics) {
+    return statistics.isPenalized() && statistics.getFailedAt() >= path.peer().getLiveSince();
   }
 
   /**
@@ -219,10 +244,6 @@ final class PathSelector {
     ServerInfo upstream =
         path.isThroughSitePeer() ? links.getRoster().find(path.hops().getFirst()) : null;
     return (upstream == null ? path.peer().getInfo() : upstream).site();
-  }
-
-  private boolean hasJustFailed(HolderPath path) {
-    return context.getAge(getStatistics(path).getFailedAt()) < Timing.RETRY_INTERVAL_MICROS;
   }
 
   private boolean isAvoidedRelay(StreamState stream, HolderPath path) {

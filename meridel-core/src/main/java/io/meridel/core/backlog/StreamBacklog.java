@@ -45,6 +45,9 @@ final class StreamBacklog {
   /** The last sequence number to fetch, once the rest is recent enough to arrive live. */
   private long finalSequence = Long.MAX_VALUE;
 
+  /** The window that has stopped the last request. Until the next tick no other link is tried. */
+  private @Nullable LinkWindow closedWindow;
+
   private long sampledSequence = Long.MAX_VALUE;
   private long sampledAt;
   private long pausedUntil;
@@ -108,6 +111,23 @@ final class StreamBacklog {
     return buffer.findUncovered(sequence) > sequence || !holders.listHolders(sequence).isEmpty();
   }
 
+  /** Describes what the batch after the received prefix waits for. */
+  String describeWait() {
+    long next = stream.getReceived() + 1;
+    OpenRequest request = transfers.findRequest(next);
+    String state = buffer.find(next) == null ? "is not requested" : "waits for the log";
+    if (request != null) {
+      state =
+          "was requested %d ms ago from %s %s"
+              .formatted(
+                  context.getAge(request.sentAt) / Context.MILLISECOND,
+                  request.choice.delegated() ? "the owner" : "a holder at",
+                  request.path.peer().getInfo().name());
+    }
+    return "%s, has %d known holders, and %s"
+        .formatted(state, holders.listHolders(next).size(), transfers.describeFailures());
+  }
+
   boolean isFinished() {
     return stream.getReceived() >= computeEnd();
   }
@@ -159,6 +179,11 @@ final class StreamBacklog {
       }
       return false;
     }
+    if (closedWindow != null && !closedWindow.isOpen()) {
+      onClosedWindow.accept(closedWindow);
+      return false;
+    }
+    closedWindow = null;
     List<Holder> candidates = locate(sequence);
     Choice choice =
         services.selector().selectForSelf(stream, candidates, findOwner(sequence, candidates));
@@ -167,6 +192,7 @@ final class StreamBacklog {
     }
     LinkWindow window = choice.window();
     if (window != null && !window.isOpen()) {
+      closedWindow = window;
       onClosedWindow.accept(window);
       return false;
     }
@@ -221,6 +247,7 @@ final class StreamBacklog {
 
   /** Times the requests, and ends the fetch once it has all that was known a moment ago. */
   void tick(long roundTripMicros) {
+    closedWindow = null;
     transfers.tick(roundTripMicros);
     if (context.getAge(sampledAt) >= SECOND / 4 + 3 * roundTripMicros / 2) {
       if (stream.getReceived() >= sampledSequence) {

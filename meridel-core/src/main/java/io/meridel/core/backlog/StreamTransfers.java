@@ -38,6 +38,16 @@ final class StreamTransfers {
   private long pathDelayMicros;
   private long answeredAt;
 
+  /** When delivery last did not wait for {@link #blockingSequence}. */
+  private long unblockedAt;
+
+  private long blockingSequence;
+
+  /** The requests that were late, lost or refused since {@link #blockingSequence} was reached. */
+  private int failureCount;
+
+  private int missCount;
+
   /** Whether a request has timed out, and no holder has answered since. */
   private boolean timedOut;
 
@@ -78,6 +88,11 @@ final class StreamTransfers {
     return buffer.findUncovered(sequence) > sequence
         || (!timedOut
             && (findRequest(sequence) != null || (!meter.hasSizes() && !requests.isEmpty())));
+  }
+
+  String describeFailures() {
+    return "meanwhile %d requests have failed and %d holders lacked a range"
+        .formatted(failureCount, missCount);
   }
 
   /** Returns the open request for {@code sequence}, or null. */
@@ -189,6 +204,7 @@ final class StreamTransfers {
     long next = end.nextSequence();
     request.heardAt = context.getNow();
     request.inTransitBytes += end.byteCount();
+    missCount += end.outcome() == RangeFrame.Outcome.MISSING ? 1 : 0;
     switch (end.outcome()) {
       case SENT -> {}
       case MISSING ->
@@ -225,6 +241,12 @@ final class StreamTransfers {
   /** Ends the requests that are lost, and those that are late while another path exists. */
   void tick(long roundTripMicros) {
     long localDelayMicros = 2 * context.getLoad().getRecentQueueDelayMicros();
+    if (blockingSequence != stream.getReceived() + 1 || !isDrained()) {
+      blockingSequence = stream.getReceived() + 1;
+      unblockedAt = context.getNow();
+      failureCount = 0;
+      missCount = 0;
+    }
     for (OpenRequest request : List.copyOf(requests.values())) {
       Peer peer = request.path.peer();
       peer.requireFastPings();
@@ -328,18 +350,21 @@ final class StreamTransfers {
    */
   private boolean isLate(OpenRequest request, long slackMicros) {
     boolean pathFailed = request.sentAt < request.statistics.getFailedAt();
-    boolean blocking =
-        stream.getDeliveryAppended() == stream.getReceived()
-            && findFirstAwaited(request) == stream.getReceived() + 1;
+    boolean blocking = isDrained() && findFirstAwaited(request) == blockingSequence;
+    LatenessDetector detector = services.selector().getDetector(request.choice);
     return (pathFailed && request.statistics.hasFailedRepeatedly())
-        || ((pathFailed || blocking)
-            && services
-                .selector()
-                .getDetector(request.choice)
-                .isLate(request, context.getNow(), slackMicros));
+        || ((pathFailed || blocking) && detector.isLate(request, context.getNow(), slackMicros))
+        || (blocking
+            && detector.isStalled(
+                request, context.getAge(Math.max(unblockedAt, request.sentAt)), slackMicros));
+  }
+
+  private boolean isDrained() {
+    return stream.getDeliveryAppended() == stream.getReceived();
   }
 
   private void fail(OpenRequest request, boolean slowPath) {
+    failureCount++;
     request.statistics.recordFailure(request.sentAt, slowPath);
     cancel(request);
   }

@@ -24,6 +24,7 @@ public final class GrantPolicy {
   private static final long MERGE_DEADLINE = 8 * 60 * SECOND;
   private static final long MIN_REMAINING_TIME = 10 * SECOND;
   private static final long MERGE_END_TIMEOUT = 10 * SECOND;
+  private static final long LOG_INTERVAL_MICROS = 5 * SECOND;
   private static final double EQUAL_SHARE_WEIGHT = 0.25;
 
   private final Context context;
@@ -39,6 +40,7 @@ public final class GrantPolicy {
   private long limitedAt;
   private long awaitedAt;
   private long mergeStartedAt;
+  private long loggedAt;
 
   public GrantPolicy(Context context, Subscriptions subscriptions, CurrentView view) {
     this.context = context;
@@ -86,7 +88,7 @@ public final class GrantPolicy {
     updatedAt = context.getNow();
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
-    long lag = subscriptions.measureLiveLag(mergeStartedAt, window.getTargetLagMicros());
+    long lag = subscriptions.measureLiveLag(mergeStartedAt, window.getEpisodeLagMicros());
     if (!merging) {
       window.recordBaseline(lag, liveWorkPerSecond * feedbackDelay / SECOND, seconds);
     }
@@ -107,7 +109,23 @@ public final class GrantPolicy {
         .map(StreamGrant::getStream)
         .anyMatch(stream -> stream.getGranted() < stream.getDurable())) {
       limitedAt = context.getNow();
+      logProgress(paced, lag);
     }
+  }
+
+  private void logProgress(List<StreamGrant> paced, long lag) {
+    if (context.getAge(Math.max(loggedAt, mergeStartedAt)) < LOG_INTERVAL_MICROS) {
+      return;
+    }
+    loggedAt = context.getNow();
+    context.logInfo(
+        "merging %d streams at %d KiB/s of work, with a subscriber lag of %d ms, %s; the minimum rate of a stream is %d msg/s"
+            .formatted(
+                paced.size(),
+                (long) paced.stream().mapToDouble(StreamGrant::getUsedRate).sum() >> 10,
+                lag / Context.MILLISECOND,
+                window,
+                (long) computeMinimumRate(paced)));
   }
 
   /**

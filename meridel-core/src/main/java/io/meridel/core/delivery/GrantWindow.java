@@ -41,7 +41,16 @@ final class GrantWindow {
   private static final double IDLE_GAIN_AFTER_LAG = 0.5;
 
   /** Backlog yields at this part of the delay at which admission throttles live traffic. */
-  private static final double TARGET_CONGESTION_RATIO = 0.5;
+  private static final double TARGET_CONGESTION_RATIO = 0.75;
+
+  /** Backlog may add this to a congestion that exists without it. */
+  private static final double CONGESTION_MARGIN = 0.3;
+
+  private static final double CONGESTION_SECONDS = 0.2;
+  private static final long CONGESTION_DRAIN_MICROS = SECOND;
+
+  /** A pause of the merge, which has another cause than the window, does not shrink it. */
+  private static final double PEAK_RATE_SECONDS = 5;
 
   private static final double MIN_WORK = 64 << 10;
   private static final double MAX_WINDOWS_PER_FEEDBACK_DELAY = 2;
@@ -60,10 +69,15 @@ final class GrantWindow {
   private double windowWork = INITIAL_WORK;
   private double initialWork = INITIAL_WORK;
   private double congestionRatio;
+  private double meanCongestionRatio;
+  private double baselineCongestionRatio;
+  private double peakWorkPerSecond;
+  private long enlargedAt = Long.MIN_VALUE / 2;
   private long laggedAt = Long.MIN_VALUE / 2;
   private double baselineLagMicros;
   private double targetMicros = MIN_TARGET_LAG_MICROS;
   private long updatedAt;
+  private boolean smallView = true;
 
   /**
    * Takes a sample outside a merge. Its lag is the baseline, which no slower merge could remove.
@@ -93,6 +107,10 @@ final class GrantWindow {
       long lagMicros,
       long feedbackMicros,
       boolean limiting) {
+    double seconds = (double) Math.min(now - updatedAt, SECOND / 10) / SECOND;
+    updateCongestion(now, seconds);
+    peakWorkPerSecond =
+        Math.max(workPerSecond, peakWorkPerSecond * (1 - seconds / PEAK_RATE_SECONDS));
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
     double delayMicros = Math.max(0, lagMicros) - baselineLagMicros;
     double gain = controller.computeGain(now, delayMicros, targetMicros, (double) feedbackMicros);
@@ -102,8 +120,8 @@ final class GrantWindow {
     }
     gain = Math.min(gain, computeMaxGain());
     // An unused window is unproven, and would cause a burst when another limit is lifted.
-    double provenWork =
-        Math.max(initialWork, 2 * Math.max(1, gain) * workPerSecond * feedbackMicros / SECOND);
+    double provenRate = Math.max(Math.max(1, gain) * workPerSecond, peakWorkPerSecond);
+    double provenWork = Math.max(initialWork, 2 * provenRate * feedbackMicros / SECOND);
     windowWork =
         Math.clamp(
             windowWork + (limiting ? gain : Math.min(0, gain)) * processedWork,
@@ -125,14 +143,32 @@ final class GrantWindow {
   }
 
   void setViewSize(int memberCount) {
+    smallView = memberCount <= SMALL_VIEW_SIZE;
     double doublingCount = Math.log((double) memberCount / SMALL_VIEW_SIZE) / Math.log(2);
     targetMicros =
         MIN_TARGET_LAG_MICROS + TARGET_LAG_PER_DOUBLING_MICROS * Math.max(0, doublingCount);
   }
 
+  /**
+   * Returns the lag above which the merge may wait for a subscriber that the quantiles ignore. A
+   * large view always has one that is recovering, so it waits for none.
+   */
+  long getEpisodeLagMicros() {
+    return smallView ? getTargetLagMicros() : Long.MAX_VALUE;
+  }
+
   /** Returns the subscribers' lag above which the window shrinks. */
-  long getTargetLagMicros() {
+  private long getTargetLagMicros() {
     return (long) (baselineLagMicros + targetMicros);
+  }
+
+  @Override
+  public String toString() {
+    return "a window of %d KiB, a target lag of %d ms and a congestion of %d%%"
+        .formatted(
+            (long) windowWork >> 10,
+            getTargetLagMicros() / MILLISECOND,
+            (long) (100 * meanCongestionRatio));
   }
 
   /** Returns how far the grant may run ahead of delivery. */
@@ -141,15 +177,31 @@ final class GrantWindow {
   }
 
   /**
-   * Returns the gain that live traffic allows. A window of the initial size is not the cause of a
-   * congestion, so it stays.
+   * A window of the initial size is not the cause of a congestion that lasts, so that is the
+   * baseline.
    */
-  private double computeMaxGain() {
-    double headroom = 1 - Math.max(0, congestionRatio) / TARGET_CONGESTION_RATIO;
-    if (headroom >= 0) {
-      return IDLE_GAIN * headroom * headroom;
+  private void updateCongestion(long now, double seconds) {
+    meanCongestionRatio +=
+        (Math.max(0, congestionRatio) - meanCongestionRatio) * seconds / CONGESTION_SECONDS;
+    enlargedAt = windowWork > initialWork ? now : enlargedAt;
+    if (now - enlargedAt > CONGESTION_DRAIN_MICROS) {
+      baselineCongestionRatio = Math.max(baselineCongestionRatio, meanCongestionRatio);
     }
-    return windowWork > INITIAL_WORK ? Math.max(-1, headroom / 4) : 0;
+    baselineCongestionRatio -=
+        Math.max(0, baselineCongestionRatio - meanCongestionRatio)
+            * seconds
+            / BASELINE_FALL_SECONDS;
+  }
+
+  /** Returns the gain that live traffic allows. */
+  private double computeMaxGain() {
+    double headroom =
+        Math.max(TARGET_CONGESTION_RATIO, baselineCongestionRatio + CONGESTION_MARGIN)
+            - meanCongestionRatio;
+    if (headroom >= 0) {
+      return IDLE_GAIN * Math.min(1, headroom / TARGET_CONGESTION_RATIO);
+    }
+    return windowWork > initialWork ? Math.max(-1, 2 * headroom) : 0;
   }
 
   /** Returns the work that has left the queue. */

@@ -91,7 +91,8 @@ final class LeaderReporter {
             context.getSelfId(),
             own,
             ejection.isPacing(context.getSelfId()),
-            context.getLoad().getGrantBasis()));
+            context.getLoad().getGrantBasis(),
+            1));
     Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
     for (Peer follower : election.getFollowers()) {
       ProgressTable table = reports.getTable(follower);
@@ -100,18 +101,21 @@ final class LeaderReporter {
               follower.getId(),
               table,
               inSync.contains(follower) && ejection.isPacing(follower.getId()),
-              reports.getSummary(follower).load().grantBasis()));
+              reports.getSummary(follower).load().grantBasis(),
+              1));
     }
     List<ProgressAggregator.Source> groups = new ArrayList<>();
     for (long group : overlay.getConnectedGroups()) {
       Announcement.Progress progress = overlay.find(group, Announcement.Progress.class);
+      Announcement.Topology topology = overlay.find(group, Announcement.Topology.class);
       if (progress != null && group != overlay.getOwnGroup()) {
         groups.add(
             new ProgressAggregator.Source(
                 group,
                 overlay.getReplica(group).getTable(),
                 overlay.getInSyncGroups().contains(group),
-                progress.load().grantBasis()));
+                progress.load().grantBasis(),
+                topology == null ? 1 : topology.members().size()));
       }
     }
     aggregator.updateAsLeader(members, groups);

@@ -260,7 +260,7 @@ public final class ProgressExchange {
     }
     aggregator.updateAsFollower(
         new ProgressAggregator.Source(
-            Ids.NONE, componentTable, view.getMembers().size() > 1, GrantBasis.NO_SUBSCRIBER),
+            Ids.NONE, componentTable, view.getMembers().size() > 1, GrantBasis.NO_SUBSCRIBER, 1),
         election.findLeaderReport() != null,
         links.getState(context.getSelfId()).ready());
   }

@@ -1,5 +1,6 @@
 package io.meridel.core.progress;
 
+import io.meridel.core.Rule;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
@@ -35,11 +36,13 @@ public final class ProgressAggregator {
   }
 
   /** The table of the server or group {@code id}, and whether its grants count. */
-  public record Source(long id, ProgressTable table, boolean granting, GrantBasis basis) {}
+  public record Source(
+      long id, ProgressTable table, boolean granting, GrantBasis basis, int serverCount) {}
 
   /** What all of {@code servers} have delivered. A row is tracked if one of them tracks it. */
   public record Minimum(List<Long> servers, ProgressTable table) {}
 
+  private final Context context;
   private final StreamTable streams;
   private final StreamChanges changes;
   private final DataPlane dataPlane;
@@ -68,6 +71,7 @@ public final class ProgressAggregator {
       StreamTable streams,
       DataPlane dataPlane,
       ToLongFunction<StreamState> reportedPrefix) {
+    this.context = context;
     this.grantHold = new GrantHold(context);
     this.streams = streams;
     this.changes = streams.openChangeFeed();
@@ -186,19 +190,24 @@ public final class ProgressAggregator {
       for (Source member : members) {
         ProgressRow row = member.table().equals(ownTable) ? own : member.table().get(stream);
         aggregate.add(row);
-        servers.addSource(row, member.granting(), member.basis());
+        servers.addSource(row, member.granting(), member.basis(), 1);
         (member.granting() ? granting : lagging).add(row);
       }
       aggregate.tracked |= leaderTrackedStreams.contains(stream);
-      ProgressRow group = aggregate.toRow(own, servers.selectSiteGrant());
+      ProgressRow group =
+          aggregate.toRow(
+              own,
+              context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)
+                  ? servers.selectSiteGrant()
+                  : servers.selectLowestGrant());
       GrantSelector sites = new GrantSelector();
-      sites.addSource(group, true, siteBasis);
+      sites.addSource(group, true, siteBasis, members.size());
       GrantSelector connectedSites = new GrantSelector();
       for (Source other : groups) {
         ProgressRow row = other.table().get(stream);
         aggregate.add(row);
-        sites.addSource(row, other.granting(), other.basis());
-        connectedSites.addSource(row, true, other.basis());
+        sites.addSource(row, other.granting(), other.basis(), other.serverCount());
+        connectedSites.addSource(row, true, other.basis(), other.serverCount());
       }
       ProgressRow component =
           grantHold.limitGrant(

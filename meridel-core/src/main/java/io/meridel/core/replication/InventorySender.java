@@ -106,6 +106,10 @@ final class InventorySender {
    */
   void onUpstreamProgress(StreamState stream, long received) {
     Change change = changesByStream.get(stream.getId());
+    if (change != null && change.describedAt == 0) {
+      // No neighbour has been sent the current version.
+      return;
+    }
     Upstream reported = change == null ? null : change.upstream;
     Peer peer = reported == null ? null : links.find(reported.server());
     if (reported == null || peer == null || peer.hasMissedPing()) {

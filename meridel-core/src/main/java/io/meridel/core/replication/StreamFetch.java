@@ -41,6 +41,7 @@ final class StreamFetch {
   private long liveAppendedAt;
   private long offeredAt;
   private long requiredAt;
+  private long requiredSince;
 
   private long caughtUpAt;
   private @Nullable BooleanSupplier resumeCondition;
@@ -143,7 +144,33 @@ final class StreamFetch {
 
   /** Notes that a held batch waits for the missing data. */
   void markRequired() {
+    requiredSince = context.getAge(requiredAt) > SECOND ? context.getNow() : requiredSince;
     requiredAt = context.getNow();
+  }
+
+  /** Returns for how long a held batch has waited while a reachable server had the next one. */
+  long measureStallMicros() {
+    return isIncomplete()
+            && context.getAge(Math.max(requiredSince, activeAt)) > SECOND
+            && isOffered()
+        ? context.getAge(Math.max(requiredSince, activeAt))
+        : 0;
+  }
+
+  /** Describes what the next batch waits for. */
+  String describeWait() {
+    if (isFetchingRanges()) {
+      return backlog.describeWait(stream);
+    }
+    Source source = request.getSource();
+    return source == null
+        ? "has no parent"
+        : "is requested from the parent %s, whose route is %s and whose prefix is %d, with a credit of %d bytes"
+            .formatted(
+                source.peer().getInfo().name(),
+                request.getParentRoute(),
+                request.getOffered(),
+                request.getWindowBytes());
   }
 
   /**

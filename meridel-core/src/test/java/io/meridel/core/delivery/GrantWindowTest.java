@@ -23,6 +23,9 @@ final class GrantWindowTest {
   private double processedWork;
   private double usedRate;
   private int processedTickCount;
+  private boolean viewPaused;
+  private double congestingRate = Double.POSITIVE_INFINITY;
+  private double fixedCongestionRatio;
 
   private record Response(double utilization, long maxLagMillis) {}
 
@@ -61,12 +64,29 @@ final class GrantWindowTest {
   @Test
   void yieldsToCongestedLiveTrafficBeforeAdmissionDoes() {
     runSeconds(4, CAPACITY);
-    window.setCongestionRatio(0.9);
+    // Admission would throttle at a tenth of the capacity.
+    congestingRate = CAPACITY / 10;
     runSeconds(3, CAPACITY);
-    assertThat(runSeconds(1, CAPACITY).utilization()).isBetween(0.001, 0.1);
-    window.setCongestionRatio(0);
+    assertThat(runSeconds(5, CAPACITY).utilization()).isBetween(0.001, 0.1);
+    congestingRate = Double.POSITIVE_INFINITY;
     runSeconds(1, CAPACITY);
     assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
+  }
+
+  @Test
+  void growsDespiteCongestionThatExistsWithoutBacklog() {
+    fixedCongestionRatio = 0.9;
+    runSeconds(6, CAPACITY);
+    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
+  }
+
+  @Test
+  void resumesAtFullSpeedAfterOthersHavePausedTheMerge() {
+    runSeconds(4, CAPACITY);
+    viewPaused = true;
+    runSeconds(2, CAPACITY);
+    viewPaused = false;
+    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.85);
   }
 
   private Response runSeconds(int seconds, double capacity) {
@@ -75,7 +95,7 @@ final class GrantWindowTest {
     for (int step = 0; step < seconds * TICKS_PER_SECOND; step++) {
       int tick = grantedByTick.size();
       double work =
-          tick < GRANT_DELAY_TICKS
+          tick < GRANT_DELAY_TICKS || viewPaused
               ? 0
               : Math.max(0, grantedByTick.get(tick - GRANT_DELAY_TICKS) - deliveredWork);
       deliveredWork += work;
@@ -87,6 +107,7 @@ final class GrantWindowTest {
         processedTickCount++;
       }
       long lagMicros = (tick + 1 - processedTickCount) * TICK_INTERVAL;
+      window.setCongestionRatio(fixedCongestionRatio + usedRate / congestingRate);
       window.update(tick * TICK_INTERVAL, work, usedRate, lagMicros, FEEDBACK_MICROS, true);
       grantedByTick.add(deliveredWork + window.computeLeadWork());
       maxLagMicros = Math.max(maxLagMicros, lagMicros);

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -21,8 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * A split and its merge under a load that never changes, half of which the first site sends. Every
- * server has a subscriber to
- * everything, which has the capacity of the median host of
+ * server has a subscriber to everything, which has the capacity of the median host of
  * journal/where-the-time-goes-0.3.0-full-size.md. A sixteenth of the hosts have half of the
  * processor time, and some subscribers stall before the heal.
  */
@@ -32,6 +32,8 @@ final class LoadedMerge {
 
   private static final int HOSTS_PER_SLOW_HOST = 16;
   private static final int HOSTS_PER_STALLED_SUBSCRIBER = 64;
+  private static final double MEDIAN_PAUSED_SHARE = 0.12;
+  private static final long MEDIAN_PAUSE_MICROS = 30 * MILLISECOND;
   private static final int SMALL_SITE_SIZE = 2;
   private static final long DOWNTIME_MICROS = 6 * SECOND;
 
@@ -76,6 +78,9 @@ final class LoadedMerge {
     /** The time in which the load writes one log budget. */
     int budgetSeconds = 50;
 
+    /** Whether the hosts pause as those of journal/pacing-under-noise.md did. */
+    boolean noisy;
+
     Set<String> killedServers = Set.of();
 
     Options(int siteCount, int serverCount, long splitMicros) {
@@ -102,8 +107,9 @@ final class LoadedMerge {
       subscriber = scenario.getSubscriber(server);
       int slowdownFactor = kind == HostKind.SLOW ? 2 : 1;
       restoreActions.add(server.slowCpu(slowdownFactor));
+      double pausedShare = options.noisy ? startPauses() : 0;
       subscriber.setMessagesPerSecond(
-          (long) (CAPACITY_TO_LOAD * MESSAGES_PER_SECOND / slowdownFactor));
+          (long) (CAPACITY_TO_LOAD * MESSAGES_PER_SECOND / slowdownFactor / (1 - pausedShare)));
       subscriber.setReadAheadMicros(10 * MILLISECOND);
       subscriber.setListener(this::recordDelivery);
     }
@@ -116,6 +122,24 @@ final class LoadedMerge {
         bucket--;
       }
       return (bucket + 1) * LATENCY_BUCKET_MICROS / MILLISECOND;
+    }
+
+    /** Pauses the server and its app at random. Returns the share of the time that this takes. */
+    private double startPauses() {
+      SplittableRandom random = simulation.getRandom().split();
+      double pausedShare =
+          Math.min(0.4, MEDIAN_PAUSED_SHARE * Math.exp(0.8 * random.nextGaussian()));
+      double meanPauseMicros = MEDIAN_PAUSE_MICROS * Math.exp(0.5);
+      restoreActions.add(
+          simulation.repeat(
+              () -> (long) (random.nextExponential() * meanPauseMicros / pausedShare),
+              () -> {
+                long pauseMicros = (long) (MEDIAN_PAUSE_MICROS * Math.exp(random.nextGaussian()));
+                if (server.isRunning()) {
+                  simulation.schedule(pauseMicros, server.pause());
+                }
+              }));
+      return pausedShare;
     }
 
     private void recordDelivery(SimulatedSubscriber.Delivery delivery) {
@@ -190,7 +214,10 @@ final class LoadedMerge {
     return hosts.stream().mapToLong(this::computeLimitMicros).max().orElseThrow();
   }
 
-  /** Splits and heals, and runs until the normal and the killed hosts have converged or for five limits. */
+  /**
+   * Splits and heals, and runs until the normal and the killed hosts have converged or for five
+   * limits.
+   */
   void runMerge() {
     scenario.runFor(2 * SECOND);
     streamHosts(HostKind.STALLED_SUBSCRIBER)
@@ -278,7 +305,8 @@ final class LoadedMerge {
   }
 
   private void scheduleRestart(Host host) {
-    long delayMicros = simulation.getRandom().nextLong(SECOND, computeLimitMicros(host) / 2 + 2 * SECOND);
+    long delayMicros =
+        simulation.getRandom().nextLong(SECOND, computeLimitMicros(host) / 2 + 2 * SECOND);
     simulation.schedule(delayMicros, host.server::kill);
     simulation.schedule(delayMicros + DOWNTIME_MICROS, host.server::start);
   }
@@ -292,7 +320,9 @@ final class LoadedMerge {
     Map<String, Long> millisByReason = new TreeMap<>();
     streamHosts(HostKind.NORMAL)
         .map(host -> host.getParts().deliverer.getBacklogWaitMillis())
-        .forEach(waits -> waits.forEach((reason, millis) -> millisByReason.merge(reason, millis, Long::sum)));
+        .forEach(
+            waits ->
+                waits.forEach((reason, millis) -> millisByReason.merge(reason, millis, Long::sum)));
     long hostCount = streamHosts(HostKind.NORMAL).count();
     millisByReason.replaceAll((_, millis) -> millis / hostCount);
     millisByReason.values().removeIf(millis -> millis == 0);

@@ -13,7 +13,7 @@ class LoadedMergeScenarioTest {
   @Test
   @Tag("long")
   void mergeOfTwentyServersEndsWithinTwiceItsLimit() {
-    checkMerge(new LoadedMerge(4, 20, 12 * SECOND));
+    checkMerge(new LoadedMerge(new LoadedMerge.Options(4, 20, 12 * SECOND)));
   }
 
   /** It takes many minutes and a heap of 12 GB. */
@@ -22,9 +22,10 @@ class LoadedMergeScenarioTest {
   void mergeAtFullSizeEndsWithinTwiceItsLimit() {
     checkMerge(
         new LoadedMerge(
-            14,
-            Integer.getInteger("meridel.servers", 320),
-            Integer.getInteger("meridel.split-seconds", 20) * SECOND));
+            new LoadedMerge.Options(
+                14,
+                Integer.getInteger("meridel.servers", 320),
+                Integer.getInteger("meridel.split-seconds", 20) * SECOND)));
   }
 
   private static void checkMerge(LoadedMerge merge) {

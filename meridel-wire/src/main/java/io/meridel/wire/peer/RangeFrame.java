@@ -122,6 +122,7 @@ public sealed interface RangeFrame extends PeerFrame {
    * Answers a {@link HolderQuery}, over the path of the query.
    *
    * @param scannedSequence the end of the part of the query that {@code extents} describes
+   * @param trimmed the prefix of which the holder retains only what it must keep
    * @param returnPath the servers that the answer has yet to pass, the requester first
    * @param hops the path from the sender to the holder, which is empty if they are the same
    */
@@ -130,6 +131,7 @@ public sealed interface RangeFrame extends PeerFrame {
       long stream,
       long scannedSequence,
       long received,
+      long trimmed,
       List<Extent> extents,
       List<Long> returnPath,
       List<Long> hops)
