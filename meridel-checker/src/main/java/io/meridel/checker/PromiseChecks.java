@@ -32,6 +32,11 @@ public final class PromiseChecks {
     checkNoLoss(record);
     checkHeldDelivered(record);
     checkSameSet(record);
+    checkUnfinishedRecord(record);
+  }
+
+  /** Runs those of the final checks that hold while messages are on their way: P9 and P12. */
+  public void checkUnfinishedRecord(HistoryRecord record) {
     checkRefusedNotDelivered(record);
     checkVirtualSynchrony(record);
   }

@@ -26,6 +26,14 @@ public interface Subscription {
    */
   void readBatch(Messages messages, Consumer<@Nullable Batch> callback);
 
+  /**
+   * Lends the batch of {@code messages} until the next call to the node, if one lookup finds it in
+   * memory. After null the caller uses {@link #readBatch}.
+   */
+  default @Nullable Batch findCachedBatch(Messages messages) {
+    return null;
+  }
+
   /** Returns whether the batch of {@code messages} is damaged here, and no other server has it. */
   default boolean isUnobtainable(Messages messages) {
     return false;

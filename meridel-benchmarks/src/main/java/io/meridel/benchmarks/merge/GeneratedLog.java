@@ -1,10 +1,10 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.core.log.BatchLocation;
+import io.meridel.core.log.BatchReads;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * generate each batch when it is read. The first batch of each stream is in the real log. The
  * others are in no segment, so retention neither counts nor frees them.
  */
-final class GeneratedLog implements InvocationHandler {
+final class GeneratedLog implements BatchReads {
   private static final int THREAD_COUNT = 4;
   private static final long NO_SEGMENT = -1;
 
@@ -49,42 +49,31 @@ final class GeneratedLog implements InvocationHandler {
     }
   }
 
+  /** Returns the real log with this object in place of its {@link BatchReads}. */
   Log createProxy() {
     return (Log)
-        Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class}, this);
+        Proxy.newProxyInstance(
+            Log.class.getClassLoader(),
+            new Class<?>[] {Log.class},
+            (_, method, arguments) -> forwardCall(method, arguments));
+  }
+
+  private @Nullable Object forwardCall(Method method, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(method.getDeclaringClass() == BatchReads.class ? this : log, arguments);
+    } catch (InvocationTargetException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
   }
 
   @Override
-  @SuppressWarnings("unchecked")
-  public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
-    switch (method.getName()) {
-      case "findBatch" -> {
-        return findBatch((long) arguments[0], (long) arguments[1]);
-      }
-      case "forEachBatch" ->
-          forEachBatch((StreamRange) arguments[0], (Consumer<BatchLocation>) arguments[1]);
-      case "readBatch" ->
-          readBatch((BatchLocation) arguments[0], (Consumer<@Nullable Batch>) arguments[1]);
-      case "readBatches" ->
-          readBatches(
-              (StreamRange) arguments[0], (int) arguments[1], (Consumer<List<Batch>>) arguments[2]);
-      default -> {
-        try {
-          return method.invoke(log, arguments);
-        } catch (InvocationTargetException e) {
-          throw Objects.requireNonNull(e.getCause());
-        }
-      }
-    }
-    return null;
-  }
-
-  private @Nullable BatchLocation findBatch(long stream, long sequence) {
+  public @Nullable BatchLocation findBatch(long stream, long sequence) {
     BatchLocation generated = findGenerated(stream, sequence);
     return generated != null ? generated : log.findBatch(stream, sequence);
   }
 
-  private void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
+  @Override
+  public void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
     log.forEachBatch(range, visitor);
     Integer streamIndex = indexesByStream.get(range.stream());
     if (streamIndex == null || range.firstSequence() > backlog.getEndIndex(streamIndex) + 1) {
@@ -101,7 +90,8 @@ final class GeneratedLog implements InvocationHandler {
     }
   }
 
-  private void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback) {
+  @Override
+  public void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback) {
     if (location.segment() == NO_SEGMENT) {
       generateBatches(List.of(location), batches -> callback.accept(batches.getFirst()));
     } else {
@@ -109,7 +99,8 @@ final class GeneratedLog implements InvocationHandler {
     }
   }
 
-  private void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
+  @Override
+  public void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback) {
     List<BatchLocation> locations = new ArrayList<>();
     long byteCount = 0;
     for (BatchLocation next = findGenerated(range.stream(), range.firstSequence());

@@ -53,7 +53,7 @@ record MergeAnalysis(
         Math.max(computeIdealSeconds(true), computeIdealSeconds(false)),
         records.stream().mapToLong(record -> record.counters().peakHeapBytes()).max().orElseThrow(),
         sites,
-        analysis.createReport(),
+        hasConverged ? analysis.createReport() : analysis.createUnfinishedReport(),
         new Timeline(analysis.createTimeline().points().stream().map(this::addBacklog).toList()),
         coresByProcess,
         secondsByReceiver);

@@ -173,6 +173,11 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   }
 
   @Override
+  public @Nullable Batch findCachedBatch(Messages messages) {
+    return journalReader == null ? null : journalReader.findCachedBatch(messages);
+  }
+
+  @Override
   public int estimateBatchBytes(Messages messages) {
     return journalReader != null
         ? journalReader.estimateBatchBytes(messages)

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * blocks synchronously behind a bounded cache; batch bodies are read asynchronously. What is
  * appended is readable at once, and durable in append order.
  */
-public interface Log extends StreamArchive {
+public interface Log extends BatchReads, StreamArchive {
   /**
    * Replays the newest checkpoint and all that was appended after it, and then enables the other
    * methods. Everything replayed is durable on return.
@@ -84,8 +84,8 @@ public interface Log extends StreamArchive {
   /** Like {@link #prefetchJournal}, for {@link #forEachBatch}. */
   boolean prefetchLocations(StreamRange range, Runnable callback);
 
-  /** Returns the undamaged batch that contains {@code sequence}, or null. */
-  @Nullable BatchLocation findBatch(long stream, long sequence);
+  /** Lends the batch that contains {@code sequence} if it is among the last appended, else null. */
+  @Nullable Batch findCachedBatch(long stream, long sequence);
 
   /** Reads a header synchronously. Returns null if the batch is freed or damaged. */
   @Nullable BatchHeader readHeader(BatchLocation location);
@@ -95,20 +95,6 @@ public interface Log extends StreamArchive {
    * callback} runs later, and gets those before the first that is freed, moved or damaged.
    */
   void readHeaders(List<BatchLocation> locations, Consumer<List<BatchHeader>> callback);
-
-  /**
-   * Reads a verified batch. {@code callback} runs at once for a cached batch and otherwise later.
-   * It borrows the batch, and gets null if the batch is freed or damaged.
-   */
-  void readBatch(BatchLocation location, Consumer<@Nullable Batch> callback);
-
-  /**
-   * Reads consecutive verified batches, from the one that contains the start of {@code range}: at
-   * least one, and further ones that begin in the range and fit into {@code maxBytes}. They end
-   * before a batch that is missing or damaged, so there may be none. {@code callback} borrows them,
-   * and runs at once if all are cached.
-   */
-  void readBatches(StreamRange range, int maxBytes, Consumer<List<Batch>> callback);
 
   /**
    * Raises the mark of the producer with the id ({@code high}, {@code low}) to at least {@code
@@ -214,9 +200,6 @@ public interface Log extends StreamArchive {
 
   /** Reads the batches of a checkpointed segment in the background, in no particular order. */
   void readBatchLocations(long segment, Consumer<List<BatchLocation>> callback);
-
-  /** Visits each stored batch that intersects {@code range}, damaged and superseded ones too. */
-  void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor);
 
   void setSegmentObserver(SegmentObserver observer);
 

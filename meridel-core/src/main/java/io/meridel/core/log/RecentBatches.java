@@ -75,6 +75,10 @@ final class RecentBatches {
         stream, sequence, entry -> filter.test(entry.location()) ? entry.location() : null);
   }
 
+  @Nullable Batch findBatch(long stream, long sequence) {
+    return index.find(stream, sequence, Entry::batch);
+  }
+
   @Nullable Batch findBatch(BatchLocation location) {
     return index.find(
         location.stream(),

@@ -205,6 +205,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public @Nullable Batch findCachedBatch(long stream, long sequence) {
+    return recent.findBatch(stream, sequence);
+  }
+
+  @Override
   public @Nullable BatchHeader readHeader(BatchLocation location) {
     return reader.readHeader(location);
   }

@@ -294,6 +294,11 @@ final class JournalSubscription implements Subscription {
   }
 
   @Override
+  public @Nullable Batch findCachedBatch(Messages messages) {
+    return context.getLog().findCachedBatch(messages.stream(), messages.firstSequence());
+  }
+
+  @Override
   public boolean isUnobtainable(Messages messages) {
     return batchSource.isUnobtainable(messages.stream(), messages.firstSequence());
   }

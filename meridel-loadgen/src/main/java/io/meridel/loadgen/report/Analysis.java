@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.DoubleStream;
@@ -63,6 +64,15 @@ public final class Analysis {
   }
 
   public Report createReport() {
+    return createReport(PromiseChecks::checkFinalRecord);
+  }
+
+  /** Creates the report of a run that ended while messages were still on their way. */
+  public Report createUnfinishedReport() {
+    return createReport(PromiseChecks::checkUnfinishedRecord);
+  }
+
+  private Report createReport(BiConsumer<PromiseChecks, HistoryRecord> historyCheck) {
     List<Report.Interval> intervals = new ArrayList<>();
     Map<String, Double> worstP99ByServer = new HashMap<>();
     for (int second = startSecond; second < endSecond; second += TimelyCounts.INTERVAL_SECONDS) {
@@ -76,7 +86,7 @@ public final class Analysis {
             .max(Comparator.comparingLong(Histogram::getTotalCount))
             .orElseThrow();
     Histogram slip = Histograms.decodeHistogram(sent.slipHistogram());
-    AgentRecord.Findings findings = checkPromises();
+    AgentRecord.Findings findings = checkPromises(historyCheck);
     long deliveredCount =
         combineCounts(server -> server.countReceived(startSecond, endSecond), Math::min);
     long arrivedCount =
@@ -223,15 +233,17 @@ public final class Analysis {
     return measuredServers.stream().mapToLong(value).max().orElseThrow();
   }
 
-  private AgentRecord.Findings checkPromises() {
+  private AgentRecord.Findings checkPromises(
+      BiConsumer<PromiseChecks, HistoryRecord> historyCheck) {
     Violations violations = new Violations();
     PromiseChecks checks = new PromiseChecks(violations);
     if (plan.isFiltered()) {
       for (AgentRecord record : records) {
-        checks.checkFinalRecord(mergeHistories(getSource(record.serverIndex()), List.of(record)));
+        historyCheck.accept(
+            checks, mergeHistories(getSource(record.serverIndex()), List.of(record)));
       }
     } else {
-      checks.checkFinalRecord(mergeHistories(sent, records));
+      historyCheck.accept(checks, mergeHistories(sent, records));
     }
     return records.stream()
         .map(record -> record.received().violations().merge(record.violations()))

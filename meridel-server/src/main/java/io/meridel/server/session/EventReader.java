@@ -259,6 +259,13 @@ final class EventReader {
   }
 
   private void readBatch(Subscription.Messages range) {
+    Batch cached = slots.isEmpty() ? subscription.findCachedBatch(range) : null;
+    if (cached != null) {
+      readFromCache = true;
+      queuedCount++;
+      queue.enqueue(retainBatch(range, cached), false);
+      return;
+    }
     int estimatedBytes = mayNeedDisk() ? subscription.estimateBatchBytes(range) : MAX_READ_BYTES;
     Slot slot = addSlot(Math.clamp(estimatedBytes, MIN_EVENT_BYTES, limits.maxReadBytes()));
     slot.range = range;
