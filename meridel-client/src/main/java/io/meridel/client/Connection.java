@@ -50,6 +50,7 @@ final class Connection {
     writeFrame(hello);
     ServerFrame frame = receiveFrame(ClientProtocol.MAX_HELLO_BYTES).frame();
     if (frame instanceof ServerFrame.Welcome welcome) {
+      writer.setServerVersion(welcome.version());
       return welcome;
     }
     throw new MalformedDataException(

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * An outbox in one file, for one process at a time. It keeps {@code FILE.lock} beside the file, and
- * {@code FILE.tmp} while it drops the messages that have outcomes.
+ * {@code FILE.tmp} while it creates the file or drops the messages that have outcomes.
  */
 public final class FileOutbox extends Outbox {
   public static final long DEFAULT_MAX_BYTES = 1L << 30;
@@ -22,7 +22,8 @@ public final class FileOutbox extends Outbox {
   /**
    * Opens or creates an outbox for up to 1 GiB of messages.
    *
-   * @throws IOException if the file is in use, damaged or not an outbox. It is then unchanged.
+   * @throws IOException if the file is in use, empty, damaged or not an outbox. It is then
+   *     unchanged.
    */
   public static FileOutbox open(Path file) throws IOException {
     return open(file, DEFAULT_MAX_BYTES);
@@ -38,13 +39,17 @@ public final class FileOutbox extends Outbox {
 
   @Override
   public void enqueue(OutgoingMessage message) throws IOException {
+    appendMessage(message);
+    notifyPipeline();
+  }
+
+  private synchronized void appendMessage(OutgoingMessage message) throws IOException {
     OutboxContext context = store.readSnapshot().context();
     CheckedEntry checked = createEntry(message, context);
     if (checked.clusterId() != context.clusterId()) {
       store.updateContext(checked.createClusterUpdate());
     }
     store.appendEntries(List.of(checked.entry()));
-    notifyPipeline();
   }
 
   @Override

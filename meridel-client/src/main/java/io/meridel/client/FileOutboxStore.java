@@ -11,8 +11,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.AsynchronousFileChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
@@ -68,7 +68,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
   }
 
   static FileOutboxStore open(Path file, long maxBytes) throws IOException {
-    Path path = createFile(file);
+    Path path = resolvePath(file);
     if (!OPEN_PATHS.add(path)) {
       throw new IOException("outbox " + path + " is already open in this process");
     }
@@ -80,11 +80,14 @@ final class FileOutboxStore implements OutboxStore, Closeable {
       if (lockFile.getChannel().tryLock() == null) {
         throw new IOException("it is locked by another process");
       }
+      Files.deleteIfExists(getTemporaryPath(path));
+      if (Files.notExists(path)) {
+        createFile(path);
+      }
       OutboxFile records = new OutboxFile(path);
       opened.add(records);
       FileOutboxStore store = new FileOutboxStore(path, maxBytes, lockFile, records);
       records.recoverRecords(store::applyRecord);
-      Files.deleteIfExists(store.getTemporaryPath());
       store.syncDirectory();
       return store;
     } catch (IOException | MalformedDataException e) {
@@ -99,14 +102,21 @@ final class FileOutboxStore implements OutboxStore, Closeable {
     }
   }
 
-  private static Path createFile(Path file) throws IOException {
+  /** The file gets its name only with a durable header, so an empty one is damage. */
+  private static void createFile(Path path) throws IOException {
+    try (OutboxFile created = new OutboxFile(getTemporaryPath(path))) {
+      created.syncNewFile();
+    }
+    Files.move(getTemporaryPath(path), path, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Path resolvePath(Path file) throws IOException {
     try {
-      try {
-        Files.createFile(file);
-      } catch (FileAlreadyExistsException e) {
-        if (!Files.isRegularFile(file)) {
-          throw new IOException("it is not a regular file", e);
-        }
+      if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
+        return file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
+      }
+      if (!Files.isRegularFile(file)) {
+        throw new IOException("it is not a regular file");
       }
       return file.toRealPath();
     } catch (IOException e) {
@@ -279,7 +289,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
   }
 
   private void replaceFile() throws IOException {
-    Path temporary = getTemporaryPath();
+    Path temporary = getTemporaryPath(path);
     NavigableMap<Long, Location> newLocations = new TreeMap<>();
     OutboxFile target = new OutboxFile(temporary);
     try {
@@ -313,7 +323,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
     }
   }
 
-  private Path getTemporaryPath() {
+  private static Path getTemporaryPath(Path path) {
     return Path.of(path + ".tmp");
   }
 

@@ -24,9 +24,14 @@ final class FrameWriter {
   private final Transport transport;
   private final WireWriter encoder = new WireWriter();
   private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
+  private volatile int serverVersion;
 
   FrameWriter(Transport transport) {
     this.transport = transport;
+  }
+
+  void setServerVersion(int version) {
+    serverVersion = version;
   }
 
   void addFrame(ClientFrame frame) {
@@ -63,6 +68,10 @@ final class FrameWriter {
     }
     if (run.messages().hasRetained()) {
       addFrame(new ClientFrame.ResendRetained(transmission.session(), transmission.firstToken()));
+      if (!run.messages().entryMarks().isEmpty() && serverVersion > ClientProtocol.VERSION) {
+        addFrame(
+            new ClientFrame.DeclareEntryMarks(transmission.session(), run.messages().entryMarks()));
+      }
     }
     ClientFrame fields =
         new ClientFrame.Publish(

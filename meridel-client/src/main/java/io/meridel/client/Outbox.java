@@ -7,6 +7,7 @@ import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.EntryId;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.Subjects;
 import java.io.Closeable;
@@ -28,7 +29,7 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
    * The header by which an app recognizes a repetition. Every message that a copy of the outbox
    * could repeat has it, with a unique value.
    */
-  public static final String ENTRY_ID_HEADER = OutboxEntryIds.HEADER_NAME;
+  public static final String ENTRY_ID_HEADER = EntryId.HEADER_NAME;
 
   private final AtomicReference<@Nullable OutboxPipeline> pipeline = new AtomicReference<>();
   private final OutboxEntryIds entryIds = new OutboxEntryIds(new SecureRandom());
@@ -90,7 +91,8 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
 
   /**
    * Validates {@code message}, and fixes its token from the {@code stored} context and the
-   * client's.
+   * client's. The caller excludes other calls until it has appended the entry, so that entry ids
+   * ascend with positions.
    */
   final CheckedEntry createEntry(OutgoingMessage message, OutboxContext stored) {
     OutboxPipeline attached = pipeline.get();

@@ -42,15 +42,15 @@ final class OutboxFile implements Closeable {
   }
 
   /**
-   * Passes all records to {@code visitor}, and drops a torn tail. An empty file gets its header.
+   * Passes all records to {@code visitor}, and drops a torn tail.
    *
    * @throws MalformedDataException if the file is damaged or not an outbox
    */
   void recoverRecords(BiConsumer<OutboxRecord, Location> visitor) throws IOException {
     long fileLength = file.length();
     if (fileLength == 0) {
-      syncNewFile();
-      return;
+      throw new MalformedDataException(
+          "it is damaged: an outbox is never empty. To start a new one, delete the file");
     }
     long syncedLength = readSyncedLength(fileLength);
     try {

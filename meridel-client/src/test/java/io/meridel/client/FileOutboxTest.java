@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.client.protocol.OutboxContext;
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryMarks;
 import io.meridel.client.protocol.OutboxState;
 import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.EntryId;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageLimits;
 import java.io.IOException;
@@ -26,7 +28,11 @@ import org.junit.jupiter.api.io.TempDir;
 class FileOutboxTest {
   private static final OutboxState ASSIGNED_STATE =
       new OutboxState(
-          new OutboxState.Progress(1, Frontier.of(7, 1), Frontier.of(8, 2)),
+          new OutboxState.Progress(
+              1,
+              Frontier.of(7, 1),
+              Frontier.of(8, 2),
+              new OutboxEntryMarks(List.of(new EntryId(12, 13)))),
           new OutboxState.Producer(new ProducerId(3, 4), "crew", 0, Frontier.of(9, 3)),
           List.of(new OutboxState.Assignment(2, Frontier.of(7, 5))));
 
@@ -65,7 +71,7 @@ class FileOutboxTest {
     for (int offset = 0; offset < intact.length; offset++) {
       byte[] changed = intact.clone();
       changed[offset] ^= 0x10;
-      for (byte[] content : List.of(changed, Arrays.copyOf(intact, Math.max(1, offset)))) {
+      for (byte[] content : List.of(changed, Arrays.copyOf(intact, offset))) {
         Files.write(file, content);
         assertThatThrownBy(() -> FileOutbox.open(file))
             .hasMessageContaining(file.toString())
@@ -128,7 +134,7 @@ class FileOutboxTest {
 
   @Test
   void theFileStaysSmallAlthoughTheOutboxIsNeverEmpty() throws IOException {
-    Files.createFile(file);
+    enqueueMessages();
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     String padding = "x".repeat(200_000);
     try (FileOutbox outbox = FileOutbox.open(file)) {
@@ -188,8 +194,7 @@ class FileOutboxTest {
   }
 
   private static void completeMessages(FileOutbox outbox, long position) throws IOException {
-    OutboxState.Progress progress =
-        new OutboxState.Progress(position, Frontier.EMPTY, Frontier.EMPTY);
+    OutboxState.Progress progress = OutboxState.EMPTY.progress().withPosition(position);
     outbox
         .getStore()
         .writeState(

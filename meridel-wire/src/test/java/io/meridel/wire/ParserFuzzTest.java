@@ -45,6 +45,7 @@ class ParserFuzzTest {
             new ClientFrame.Hello(1, 2, new ProducerId(3, 4), "user", "password"),
             new ClientFrame.Publish(1, 2, 3, FRONTIER, createBlock()),
             new ClientFrame.ResendRetained(1, FRONTIER),
+            new ClientFrame.DeclareEntryMarks(1, FRONTIER),
             new ClientFrame.Subscribe(
                 1,
                 List.of("a/+", "b/#"),
@@ -128,7 +129,7 @@ class ParserFuzzTest {
         .isPositive();
     SharedBuffer envelope =
         RetainedBlocks.createEnvelope(
-            createBlock(), new RetainedBlocks.Context(FRONTIER, FRONTIER, 1, false));
+            createBlock(), new RetainedBlocks.Context(FRONTIER, FRONTIER, FRONTIER, 1, false));
     assertThatThrownBy(() -> MessageBlock.validate(envelope, 3, MessageLimits.DEFAULT))
         .isInstanceOf(MalformedDataException.class);
   }

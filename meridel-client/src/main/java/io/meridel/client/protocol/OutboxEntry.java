@@ -14,16 +14,26 @@ import java.util.List;
  *
  * @param token what the app had seen when it enqueued them
  * @param block an uncompressed message block
+ * @param entryMarks what a relay declares with its transmission. It is not stored.
  */
-public record OutboxEntry(int count, boolean hasRetained, Frontier token, SharedBuffer block)
+public record OutboxEntry(
+    int count, boolean hasRetained, Frontier token, SharedBuffer block, Frontier entryMarks)
     implements RunBlock {
+  public OutboxEntry(int count, boolean hasRetained, Frontier token, SharedBuffer block) {
+    this(count, hasRetained, token, block, Frontier.EMPTY);
+  }
+
   @Override
   public List<ByteBuffer> getSections() {
     return List.of(block.getView());
   }
 
   public OutboxEntry joinToken(Frontier other) {
-    return new OutboxEntry(count, hasRetained, token.join(other), block);
+    return new OutboxEntry(count, hasRetained, token.join(other), block, entryMarks);
+  }
+
+  OutboxEntry withEntryMarks(Frontier marks) {
+    return new OutboxEntry(count, hasRetained, token, block, marks);
   }
 
   /** Returns a reader that is positioned before the first message. */
@@ -37,7 +47,7 @@ public record OutboxEntry(int count, boolean hasRetained, Frontier token, Shared
     for (MessageReader reader = createReader(); reader.advance(); ) {
       MessageBlockBuilder builder = new MessageBlockBuilder();
       builder.add(reader);
-      parts.add(new OutboxEntry(1, reader.isRetained(), token, builder.build()));
+      parts.add(new OutboxEntry(1, reader.isRetained(), token, builder.build(), entryMarks));
     }
     return parts;
   }

@@ -1,6 +1,7 @@
 package io.meridel.client.protocol;
 
 import io.meridel.wire.Codec;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -19,7 +20,16 @@ public sealed interface OutboxRecord {
 
   /** An entry whose first message has {@code position}. */
   @Tag(1)
-  record Entry(long position, OutboxEntry entry) implements OutboxRecord {}
+  record Entry(long position, int count, boolean hasRetained, Frontier token, SharedBuffer block)
+      implements OutboxRecord {
+    public Entry(long position, OutboxEntry entry) {
+      this(position, entry.count(), entry.hasRetained(), entry.token(), entry.block());
+    }
+
+    public OutboxEntry entry() {
+      return new OutboxEntry(count, hasRetained, token, block);
+    }
+  }
 
   /** The relay's state. */
   @Tag(2)

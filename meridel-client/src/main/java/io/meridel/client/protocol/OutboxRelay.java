@@ -1,6 +1,5 @@
 package io.meridel.client.protocol;
 
-import io.meridel.client.protocol.OutboxState.Progress;
 import io.meridel.client.protocol.OutboxStore.Row;
 import io.meridel.client.protocol.OutboxStore.Snapshot;
 import io.meridel.wire.FirstCopy;
@@ -436,10 +435,9 @@ public final class OutboxRelay {
   }
 
   private OutboxState skipMessage(long position) {
-    Progress confirmed = window.getConfirmed();
     dependencies.restoreAssigned(state.getDependency(position));
     return state
-        .withDiscard(new Progress(position, confirmed.token(), confirmed.retainedToken()))
+        .withDiscard(window.getConfirmed().withPosition(position))
         .withProducer(takeFreshProducer(), user);
   }
 
@@ -490,7 +488,6 @@ public final class OutboxRelay {
       dependencies.removeAssigned(state.assignments().get(state.assignments().size() - 1));
     }
     if (write.discards && discard != null) {
-
       listener.onDiscarded(discard.row, discard.reason);
       discard = null;
     }

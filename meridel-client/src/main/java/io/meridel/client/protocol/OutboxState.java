@@ -19,7 +19,7 @@ public record OutboxState(Progress progress, Producer producer, List<Assignment>
 
   public static final OutboxState EMPTY =
       new OutboxState(
-          new Progress(0, Frontier.EMPTY, Frontier.EMPTY),
+          new Progress(0, Frontier.EMPTY, Frontier.EMPTY, OutboxEntryMarks.EMPTY),
           new Producer(new ProducerId(0, 0), "", 0, Frontier.EMPTY),
           List.of());
 
@@ -29,7 +29,12 @@ public record OutboxState(Progress progress, Producer producer, List<Assignment>
    * @param token the token of the last stored message
    * @param retainedToken the token of the last stored run with a retained message
    */
-  public record Progress(long position, Frontier token, Frontier retainedToken) {}
+  public record Progress(
+      long position, Frontier token, Frontier retainedToken, OutboxEntryMarks entryMarks) {
+    public Progress withPosition(long newPosition) {
+      return new Progress(newPosition, token, retainedToken, entryMarks);
+    }
+  }
 
   /**
    * One producer id, before its binding to {@code user}.

@@ -30,6 +30,7 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
   /** The last position in {@link #rows} or with an outcome, or -1 after {@link #dropRuns}. */
   private long loadedPosition;
 
+  private OutboxEntryMarks loadedMarks = OutboxEntryMarks.EMPTY;
   private long loadedBytes;
   private List<FirstCopy> firstCopies = List.of();
 
@@ -100,6 +101,7 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
     acknowledged = state.progress();
     confirmed = acknowledged;
     loadedPosition = confirmed.position();
+    loadedMarks = confirmed.entryMarks();
     producerState.restart(loadedPosition + 1 - state.producer().basePosition(), confirmed.token());
   }
 
@@ -116,14 +118,18 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
       throw new IllegalStateException(
           "the row with sequence " + sequence + " would get " + producerState.getNextSequence());
     }
-    OutboxEntry entry = row.entry();
+    loadedMarks = loadedMarks.withEntry(row.entry());
+    OutboxEntry entry =
+        row.entry().hasRetained()
+            ? row.entry().withEntryMarks(loadedMarks.toFrontier())
+            : row.entry();
     producerState.enqueueFixed(
         entry.count(),
         entry.block().size(),
         state.getDependency(row.position()),
         entry.token().join(state.producer().replacedToken()),
         entry);
-    rows.add(row);
+    rows.add(new Row(row.position(), entry));
     loadedPosition = row.getLastPosition();
     loadedBytes += computeMemoryBytes(row);
   }
@@ -155,7 +161,12 @@ final class OutboxWindow implements ProducerState.Listener<OutboxEntry> {
         row.entry().hasRetained()
             ? FirstCopy.selectToken(firstCopies, run.getLastSequence(), token)
             : acknowledged.retainedToken();
-    Progress progress = new Progress(row.getLastPosition(), token, retainedToken);
+    Progress progress =
+        new Progress(
+            row.getLastPosition(),
+            token,
+            retainedToken,
+            acknowledged.entryMarks().withEntry(row.entry()));
     acknowledged = progress;
     long storedGeneration = generation;
     listener.onStored(

@@ -1,5 +1,6 @@
 package io.meridel.client.protocol;
 
+import io.meridel.wire.Frontier;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -9,4 +10,9 @@ public interface RunBlock {
   List<ByteBuffer> getSections();
 
   boolean hasRetained();
+
+  /** Returns the marks of the outbox entries that the retained messages replace. */
+  default Frontier entryMarks() {
+    return Frontier.EMPTY;
+  }
 }

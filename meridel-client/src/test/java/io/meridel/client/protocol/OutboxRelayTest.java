@@ -46,8 +46,7 @@ class OutboxRelayTest {
     OutboxState state =
         OutboxState.EMPTY.withAssignment(1, Frontier.of(7, 5)).withAssignment(2, Frontier.of(8, 1));
 
-    OutboxState next =
-        state.withDiscard(new OutboxState.Progress(1, Frontier.EMPTY, Frontier.EMPTY));
+    OutboxState next = state.withDiscard(OutboxState.EMPTY.progress().withPosition(1));
 
     assertThat(next.getDependency(2)).isEqualTo(Frontier.of(7, 5).join(Frontier.of(8, 1)));
   }

@@ -117,13 +117,22 @@ record BatchApplier(
     BatchHeader header = batch.header();
     boolean needsBatchPast =
         trailer.runs().stream()
-            .anyMatch(run -> NamedIds.isNamed(header.runs().get(run.runIndex()).producer()));
+            .anyMatch(
+                run ->
+                    run.hasEntryMarks()
+                        || NamedIds.isNamed(header.runs().get(run.runIndex()).producer()));
+    Map<Integer, CausalPast> pastsByIndex = new HashMap<>();
+    for (RetainedBlocks.Run run : trailer.runs()) {
+      for (int index = run.frontierIndex(); index < run.getPredecessorsEndIndex(); index++) {
+        pastsByIndex.computeIfAbsent(
+            index,
+            absent -> pasts.computeIfAbsent(trailer.frontiers().get(absent), this::computePast));
+      }
+    }
     return new ReplacementRule.Input(
         batch,
         trailer,
-        trailer.frontiers().stream()
-            .map(frontier -> pasts.computeIfAbsent(frontier, this::computePast))
-            .toList(),
+        pastsByIndex,
         needsBatchPast ? computePast(header.getToken(header.computeLastSequence())) : null,
         gapStarts.takeSnapshot(),
         runIndex -> {

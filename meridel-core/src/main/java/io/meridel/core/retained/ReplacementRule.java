@@ -7,11 +7,14 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
+import io.meridel.wire.message.EntryId;
+import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,17 +36,22 @@ final class ReplacementRule {
   /**
    * A delivered batch.
    *
-   * @param pasts one for each frontier of {@code trailer}
-   * @param batchPast the past of the batch's last message, or null if no producer is named
+   * @param pasts by index, one for each causally closed frontier of {@code trailer}
+   * @param batchPast the past of the batch's last message, or null unless a run has a named
+   *     producer or entry marks
    * @param duplicateCounts for a run's index, how many leading messages the state has seen before
    */
   record Input(
       Batch batch,
       RetainedBlocks.Trailer trailer,
-      List<CausalPast> pasts,
+      Map<Integer, CausalPast> pasts,
       @Nullable CausalPast batchPast,
       GapStarts.Snapshot gapStarts,
-      IntUnaryOperator duplicateCounts) {}
+      IntUnaryOperator duplicateCounts) {
+    CausalPast getPast(int frontierIndex) {
+      return Objects.requireNonNull(pasts.get(frontierIndex));
+    }
+  }
 
   private final Set<String> changedSubjects;
   private final Map<String, List<RetainedMessage>> changes = new HashMap<>();
@@ -132,7 +140,9 @@ final class ReplacementRule {
         if (NamedIds.isNamed(message.id().producer())) {
           addTombstone(copy, new MessageId(message.id().producer(), gapStart));
         }
-      } else if (!replaces || !isReplaced(message, copy.id(), input, context)) {
+      } else if (!replaces
+          || !(isReplaced(message, copy.id(), input, context)
+              || isEarlierEntry(message, copy, input, context))) {
         kept.add(message);
       }
     }
@@ -177,10 +187,32 @@ final class ReplacementRule {
     return input.batch().header().sideStream()
             && context.isGapless()
             && !isSameProducer(value, successor)
-        ? input
-            .gapStarts()
-            .findLastStart(input.pasts().get(context.frontierIndex()), value.producer())
+        ? input.gapStarts().findLastStart(input.getPast(context.frontierIndex()), value.producer())
         : 0;
+  }
+
+  /**
+   * Returns whether {@code value} precedes {@code successor} both in its outbox and in the batch's
+   * past. A restored or cloned outbox has sent it under a producer id that no token names. The
+   * order of entries has no cycle, so the past of any copy of {@code successor} is safe.
+   */
+  private static boolean isEarlierEntry(
+      RetainedMessage value, RetainedMessage successor, Input input, RetainedBlocks.Run context) {
+    EntryId valueId = context.hasEntryMarks() ? parseEntryId(value) : null;
+    if (valueId == null
+        || valueId.number() > input.trailer().getEntryMarks(context).get(valueId.writer())) {
+      return false;
+    }
+    // The marks include the whole run.
+    EntryId successorId = parseEntryId(successor);
+    return (successorId == null
+            || successorId.writer() != valueId.writer()
+            || valueId.number() < successorId.number())
+        && Objects.requireNonNull(input.batchPast()).containsAnyCopy(value);
+  }
+
+  private static @Nullable EntryId parseEntryId(RetainedMessage message) {
+    return EntryId.parseHeaders(Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders())));
   }
 
   private static boolean isSameProducer(MessageId first, MessageId second) {
@@ -201,10 +233,10 @@ final class ReplacementRule {
               || followsGap(input, context)
               || Objects.requireNonNull(input.batchPast()).containsAnyCopy(message));
     }
-    CausalPast past = input.pasts().get(context.frontierIndex());
+    CausalPast past = input.getPast(context.frontierIndex());
     return past.containsAnyCopy(message)
         || (context.hasClientPredecessors()
             && message.id().producer().high() == producer.high()
-            && input.pasts().get(context.frontierIndex() + 1).containsAnyCopy(message));
+            && input.getPast(context.frontierIndex() + 1).containsAnyCopy(message));
   }
 }

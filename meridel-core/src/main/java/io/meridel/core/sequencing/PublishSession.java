@@ -372,7 +372,11 @@ final class PublishSession implements Publisher {
         RetainedBlocks.createEnvelope(
             entry.block(),
             new RetainedBlocks.Context(
-                predecessors, received.clientPredecessors(), mark, received.resent()));
+                predecessors,
+                received.clientPredecessors(),
+                received.entryMarks(),
+                mark,
+                received.resent()));
     entry.block().release();
     return new Entry(entry.run(), token, List.of(), envelope, entry.acceptedJournalIndex(), 0);
   }

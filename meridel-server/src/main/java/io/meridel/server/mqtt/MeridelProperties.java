@@ -5,6 +5,7 @@ import io.meridel.server.session.IssuedProducer;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.EntryId;
 import io.meridel.wire.message.RetainedBlocks;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
 import java.util.List;
@@ -34,7 +35,7 @@ final class MeridelProperties {
 
   /** These belong to a stored message, so an app that forwards one passes them on. */
   private static final Set<String> HEADER_KEYS =
-      Set.of(RetainedBlocks.MARKER.name(), "meridel-entry-id");
+      Set.of(RetainedBlocks.MARKER.name(), EntryId.HEADER_NAME);
 
   private static final Pattern POSITIVE_NUMBER = Pattern.compile("(?!0+$)[0-9]{1,18}");
 

@@ -8,6 +8,8 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Handles one connection's PUBLISH packets.
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * unanswered message.
  */
 final class PublishRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(PublishRequests.class);
+
   private final MqttServer server;
   private final ConnectRequest connect;
   private final PacketWriter writer;
@@ -30,6 +34,8 @@ final class PublishRequests {
 
   /** Why the unanswered message cannot be accepted. */
   private @Nullable MqttException unansweredCause;
+
+  private boolean numberingKeysReported;
 
   PublishRequests(
       MqttServer server,
@@ -59,7 +65,7 @@ final class PublishRequests {
     // This error and those of a numbering also end the connection of a resend, whose first
     // transmission may have been valid.
     if (!connect.propertiesEnabled()) {
-      RemovedProperties.rejectRequests(new PacketProperties(header.properties()), Packet.PUBLISH);
+      checkRemovedProperties(new PacketProperties(header.properties()));
     }
     Publication message = parseOrRefuse(packet, topic);
     if (message != null) {
@@ -127,5 +133,16 @@ final class PublishRequests {
       throw cause;
     }
     server.logWarning("leaving all messages unacknowledged on", writer, cause);
+  }
+
+  private void checkRemovedProperties(PacketProperties properties) {
+    RemovedProperties.rejectRequests(properties, Packet.PUBLISH);
+    if (!numberingKeysReported && RemovedProperties.hasNumberingKeys(properties)) {
+      numberingKeysReported = true;
+      LOG.warn(
+          "MQTT client {} publishes with the user properties producer and sequence, which have not"
+              + " removed duplicates since Meridel 0.4.0; see Upgrading in the changelog",
+          connect.clientId().replaceAll("\\p{Cntrl}", "?"));
+    }
   }
 }

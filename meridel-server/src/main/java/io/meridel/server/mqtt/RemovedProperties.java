@@ -24,6 +24,12 @@ final class RemovedProperties {
     }
   }
 
+  /** Release 0.3.0 removed duplicates by these keys, which may as well be the app's own. */
+  static boolean hasNumberingKeys(PacketProperties properties) {
+    return !properties.listValues("producer").isEmpty()
+        && !properties.listValues("sequence").isEmpty();
+  }
+
   private static boolean isRequest(StringPair pair, PacketProperties properties, Packet packet) {
     return switch (pair.key) {
       case "after" ->

@@ -106,6 +106,10 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       outcomeDeclaration = declaration;
     } else if (frame instanceof ClientFrame.ResendRetained resend) {
       selectSession(session, resend.session()).markNextRunResent(resend.firstToken());
+    } else if (frame instanceof ClientFrame.DeclareEntryMarks declaration) {
+      SessionException.checkLimit(
+          "entry marks", declaration.marks().size(), ClientProtocol.MAX_ENTRY_MARKS);
+      selectSession(session, declaration.session()).setNextEntryMarks(declaration.marks());
     } else if (frame instanceof ClientFrame.Ping) {
       answerPing();
     } else {
@@ -178,7 +182,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (hello.clusterId() != Ids.NONE && hello.clusterId() != config.clusterId()) {
       throw new SessionException(
           ErrorCode.WRONG_CLUSTER,
-          "the client's token or cursor is from another cluster: its cluster id is "
+          "the client's outbox, token or cursor is from another cluster: its cluster id is "
               + Ids.format(hello.clusterId())
               + ", and this server's is "
               + Ids.format(config.clusterId()));
@@ -207,7 +211,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
                 "no frame for " + ClientProtocol.IDLE_TIMEOUT_MILLIS + " ms"));
     output.send(
         new ServerFrame.Welcome(
-            hello.version(),
+            ClientProtocol.SERVER_VERSION,
             config.clusterId(),
             config.server().name(),
             config.server().site(),

@@ -248,6 +248,7 @@ final class NativeRequests {
           ClientFrame.DeclarePreviousOutcome _,
           ClientFrame.GetFrontier _,
           ClientFrame.ResendRetained _,
+          ClientFrame.DeclareEntryMarks _,
           ClientFrame.PublishNamed _ ->
           throw new MalformedDataException(
               "unexpected " + frame.getClass().getSimpleName() + " frame after the handshake");

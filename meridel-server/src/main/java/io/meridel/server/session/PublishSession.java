@@ -155,6 +155,11 @@ public final class PublishSession {
     nextRetainedContext = RetainedBlocks.Context.createForResend(firstToken, clientToken);
   }
 
+  /** Lets the next run replace the earlier entries of its outbox, under any producer id. */
+  void setNextEntryMarks(Frontier marks) {
+    nextRetainedContext = nextRetainedContext.withEntryMarks(marks);
+  }
+
   /** A run that exceeds the quota passes if it is a duplicate, which only the node can tell. */
   private void passToNode(ProducerRun run, Frontier token, SharedBuffer block) {
     InvalidMessageException reservationError = runs.getLast().quotaError;

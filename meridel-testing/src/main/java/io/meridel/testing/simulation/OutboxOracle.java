@@ -11,24 +11,27 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
-import io.meridel.wire.message.RetainedMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What the apps of an outbox run did, and the promises about it. It knows no token or position. */
+/** What the apps of an outbox run did, and the promises about it. */
 final class OutboxOracle {
   private final List<Message> messages = new ArrayList<>();
   private final Map<MessageId, Content> contentsById = new HashMap<>();
+
+  private int commitCount;
 
   private record Content(Message message, Frontier replacedToken) {}
 
   /** One message of an app. A hold is a retained value, and its release deletes it. */
   static final class Message {
     final int index;
+    final String process;
     final String subject;
     final boolean hold;
     final @Nullable Message releasedHold;
@@ -42,7 +45,12 @@ final class OutboxOracle {
     /** Servers refuse it, so its app discards it. */
     boolean forbidden;
 
-    boolean committed;
+    /** The message before it in its store. */
+    @Nullable Message previous;
+
+    /** Counts the commits to all stores from 1, and is 0 before this one's. */
+    int commitIndex;
+
     boolean acknowledged;
 
     /** Whether a restored or cloned outbox may give it a second id. */
@@ -51,9 +59,11 @@ final class OutboxOracle {
     /** Whether two lineages may each retire its id, so that it repeats without an entry id. */
     boolean followsDiscard;
 
-    private Message(int index, boolean hold, @Nullable Message releasedHold) {
+    private Message(
+        int index, String process, String subject, boolean hold, @Nullable Message releasedHold) {
       this.index = index;
-      this.subject = releasedHold == null ? "track/" + index : releasedHold.subject;
+      this.process = process;
+      this.subject = subject;
       this.hold = hold;
       this.releasedHold = releasedHold;
     }
@@ -68,9 +78,26 @@ final class OutboxOracle {
     }
   }
 
-  Message createMessage(boolean hold, @Nullable Message releasedHold) {
-    messages.add(new Message(messages.size(), hold, releasedHold));
+  /**
+   * Creates a message on the subject of {@code earlierHold}, if any, which it renews or releases.
+   */
+  Message createMessage(String process, boolean hold, @Nullable Message earlierHold) {
+    String subject = earlierHold == null ? "track/" + messages.size() : earlierHold.subject;
+    messages.add(new Message(messages.size(), process, subject, hold, hold ? null : earlierHold));
     return messages.getLast();
+  }
+
+  List<Message> getMessages() {
+    return messages;
+  }
+
+  void recordCommit(Message message, @Nullable Message previous) {
+    message.previous = previous;
+    message.commitIndex = ++commitCount;
+  }
+
+  Frontier getReplacedToken(MessageId id) {
+    return Objects.requireNonNull(contentsById.get(id)).replacedToken;
   }
 
   static OutboxEntry createEntry(List<Message> run, Frontier token) {
@@ -112,7 +139,7 @@ final class OutboxOracle {
       MessageId id = new MessageId(producer, sequence++);
       Content content = new Content(message, sent.firstToken());
       Content earlier = contentsById.putIfAbsent(id, content);
-      require(message.committed, () -> message + " is transmitted before its commit");
+      require(message.commitIndex > 0, () -> message + " is transmitted before its commit");
       require(
           earlier == null || earlier.equals(content),
           () -> id + " is transmitted as " + earlier + " and as " + content);
@@ -160,26 +187,5 @@ final class OutboxOracle {
       }
     }
     return null;
-  }
-
-  /**
-   * A delivered hold is in the state unless a release is delivered, and never after one that knew
-   * it.
-   */
-  void checkRetainedState(OutboxReader reader, List<RetainedMessage> values) {
-    List<String> subjects = values.stream().map(RetainedMessage::subject).toList();
-    List<Message> delivered = messages.stream().filter(reader::hasDelivered).toList();
-    for (Message hold : delivered) {
-      if (hold.hold && !hold.repeatable) {
-        boolean released =
-            delivered.stream()
-                .anyMatch(other -> hold.equals(other.releasedHold) && other.causes.contains(hold));
-        boolean mayBeReleased =
-            delivered.stream().anyMatch(other -> hold.equals(other.releasedHold));
-        require(
-            subjects.contains(hold.subject) ? !released : mayBeReleased,
-            () -> "%s is %s at %s".formatted(hold, released ? "still retained" : "lost", reader));
-      }
-    }
   }
 }

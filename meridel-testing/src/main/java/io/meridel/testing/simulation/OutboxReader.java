@@ -1,10 +1,13 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.core.Subscription;
 import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerRun;
+import io.meridel.wire.message.EntryId;
 import io.meridel.wire.message.MessageBlock;
+import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,7 +28,7 @@ final class OutboxReader {
   private boolean reading;
 
   /** One message, and the token of its copy. */
-  record Delivery(OutboxOracle.Message message, Frontier token) {}
+  record Delivery(OutboxOracle.Message message, MessageId id, Frontier token) {}
 
   OutboxReader(SimulatedServer server, OutboxOracle oracle, Counters counters) {
     this.server = server;
@@ -93,12 +96,27 @@ final class OutboxReader {
       reader.advanceTo(Math.toIntExact(sequence - batch.header().firstSequence()));
       OutboxOracle.Message message = oracle.identifyMessage(reader);
       oracle.checkDelivery(
-          this, message, OutboxOracle.findHeader(reader, OutboxEntryIds.HEADER_NAME).isPresent());
+          this, message, OutboxOracle.findHeader(reader, EntryId.HEADER_NAME).isPresent());
       counters.increment(hasDelivered(message) ? "outbox repetitions" : "outbox deliveries");
       deliveredIndexes.set(message.index);
-      deliveries.add(new Delivery(message, batch.header().getToken(sequence)));
+      deliveries.add(
+          new Delivery(
+              message,
+              findId(batch.header(), reader.getIndex()),
+              batch.header().getToken(sequence)));
       cursor = messages.cursorBefore().advance(messages.stream(), sequence);
     }
+  }
+
+  private static MessageId findId(BatchHeader header, int messageIndex) {
+    int offset = messageIndex;
+    for (ProducerRun run : header.runs()) {
+      if (offset < run.count()) {
+        return new MessageId(run.producer(), run.firstSequence() + offset);
+      }
+      offset -= run.count();
+    }
+    throw new IllegalArgumentException("the batch has no message at index " + messageIndex);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.client.protocol.OutboxEntry;
-import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.core.Publisher;
 import io.meridel.testing.simulation.OutboxOracle.Message;
 import io.meridel.wire.Frontier;
@@ -17,11 +16,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A random run in which two servers are absent, and apps publish holds and releases through
- * outboxes. These crash, move, get refusals and database errors, have two relays and concurrent
- * transactions, and are restored from backups or cloned.
+ * A random run in which two servers are absent, and apps publish holds, renewals and releases
+ * through outboxes. These crash, move, get refusals and database errors, have two relays and
+ * concurrent transactions, and are restored from backups or cloned.
  */
 final class OutboxWorkload {
   static final int MIN_SERVER_COUNT = 5;
@@ -32,6 +32,7 @@ final class OutboxWorkload {
   private final RandomGenerator random;
   private final RandomFaults faults;
   private final OutboxOracle oracle = new OutboxOracle();
+  private final OutboxRetainedOracle retainedOracle;
   private final Map<SimulatedServer, OutboxReader> readers = new LinkedHashMap<>();
   private final List<App> apps = new ArrayList<>();
   private final List<Runnable> stopActions = new ArrayList<>();
@@ -46,6 +47,7 @@ final class OutboxWorkload {
     this.environment = simulation.getEnvironment();
     this.random = environment.random();
     this.faults = new RandomFaults(simulation);
+    this.retainedOracle = new OutboxRetainedOracle(simulation, oracle);
   }
 
   void run() {
@@ -131,7 +133,7 @@ final class OutboxWorkload {
                 RetainedOracle.requestValues(server, states::add);
                 return !states.isEmpty();
               });
-          oracle.checkRetainedState(reader, states.getFirst());
+          retainedOracle.checkState(reader, states.getFirst());
         });
   }
 
@@ -165,7 +167,6 @@ final class OutboxWorkload {
   /** One database, and the processes that share it. */
   private final class App {
     final SimulatedOutboxStore store;
-    final OutboxEntryIds entryIds = new OutboxEntryIds(random);
     final List<SimulatedRelay> relays = new ArrayList<>();
 
     App(SimulatedOutboxStore store) {
@@ -246,16 +247,20 @@ final class OutboxWorkload {
         relay.submitEntry(OutboxOracle.createEntry(run, token));
         return;
       }
-      OutboxEntry entry =
-          entryIds.addHeaders(
-              OutboxOracle.createEntry(run, token.join(store.getContext().frontier())));
+      OutboxEntry entry = OutboxOracle.createEntry(run, token.join(store.getContext().frontier()));
       relay.onEnqueued();
       // Transactions overlap, commit in another order than they start, and may roll back.
       if (random.nextInt(10) > 0) {
         simulation.schedule(
             Settings.choose(random, 1, 20, 300) * environment.drawBetween(0, MILLISECOND),
-            () -> store.commitEntries(List.of(entry)));
+            () -> relay.commitEntry(entry));
       }
+    }
+
+    private @Nullable Message drawRecentHold(List<Message> messages) {
+      List<Message> holds =
+          messages.reversed().stream().limit(4).filter(message -> message.hold).toList();
+      return holds.isEmpty() ? null : environment.drawElement(holds);
     }
 
     private Message createMessage(SimulatedRelay relay) {
@@ -268,10 +273,15 @@ final class OutboxWorkload {
       if (choice == 0 && received != null && received.message().hold) {
         relay.getContext().include(received.token());
         released = received.message();
-      } else if (choice == 1 && !own.isEmpty() && own.getLast().hold) {
-        released = own.getLast();
+      } else if (choice == 1) {
+        released = drawRecentHold(own);
       }
-      Message message = oracle.createMessage(released == null && random.nextBoolean(), released);
+      boolean hold = released == null && random.nextBoolean();
+      Message renewed =
+          hold && choice == 2
+              ? drawRecentHold(random.nextBoolean() ? own : oracle.getMessages())
+              : null;
+      Message message = oracle.createMessage(relay.getName(), hold, hold ? renewed : released);
       message.forbidden = !message.isRetained() && random.nextInt(25) == 0;
       if (released != null) {
         environment.counters().increment("outbox releases");

@@ -1,8 +1,10 @@
 package io.meridel.testing.simulation;
 
 import io.meridel.client.protocol.ProducerState;
+import io.meridel.client.protocol.RunBlock;
 import io.meridel.core.Publisher;
 import io.meridel.core.node.FrontierAnswers;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
@@ -103,7 +105,11 @@ final class PublishSession implements Publisher.Listener {
     predecessorInToken |= transmission.continuesProducer();
     ProducerState.Run<?> run = transmission.run();
     RetainedBlocks.Context retainedContext =
-        RetainedBlocks.Context.createForResend(transmission.firstToken());
+        RetainedBlocks.Context.createForResend(transmission.firstToken())
+            .withEntryMarks(
+                run.messages() instanceof RunBlock messages
+                    ? messages.entryMarks()
+                    : Frontier.EMPTY);
     sendToServer(
         () ->
             process

@@ -79,7 +79,7 @@ final class SimulatedOutboxStore implements OutboxStore {
         if (message.releasedHold != null && messages.contains(message.releasedHold)) {
           message.causes.add(message.releasedHold);
         }
-        message.committed = true;
+        oracle.recordCommit(message, messages.isEmpty() ? null : messages.getLast());
         messages.add(message);
       }
     }

@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import io.meridel.client.protocol.CausalContext;
 import io.meridel.client.protocol.OutboxDependencies;
 import io.meridel.client.protocol.OutboxEntry;
+import io.meridel.client.protocol.OutboxEntryIds;
 import io.meridel.client.protocol.OutboxRelay;
 import io.meridel.client.protocol.OutboxStore.Row;
 import io.meridel.client.protocol.ProducerState;
@@ -40,6 +41,7 @@ final class SimulatedRelay {
   private final String name;
   private final CausalContext context = new CausalContext();
   private final OutboxRelay relay;
+  private final OutboxEntryIds entryIds;
   private final ProducerState<OutboxEntry> state;
   private final long maxStoreLatencyMicros;
   private final Deque<Runnable> confirmations = new ArrayDeque<>();
@@ -71,6 +73,7 @@ final class SimulatedRelay {
     this.maxStoreLatencyMicros = Settings.choose(environment.random(), 1, 5, 30) * MILLISECOND;
     this.relay =
         new OutboxRelay("", 1, 200, context, environment.random().split(), new RelayListener());
+    this.entryIds = new OutboxEntryIds(environment.random());
     this.state = relay.getProducerState();
     relay.setCluster(1, MessageLimits.DEFAULT);
   }
@@ -87,6 +90,15 @@ final class SimulatedRelay {
   void submitEntry(OutboxEntry entry) {
     relay.submitEntry(entry);
     runTasks();
+  }
+
+  /** Commits the transaction of an {@code enqueue}, which draws the entry id under its lock. */
+  void commitEntry(OutboxEntry entry) {
+    store.commitEntries(List.of(entryIds.addHeaders(entry)));
+  }
+
+  String getName() {
+    return name;
   }
 
   boolean isDrained() {

@@ -50,6 +50,7 @@ class OutboxTest {
     checkStartWithoutAServer();
     checkReleaseWithoutAServerSparesAnUnseenRenewal();
     checkPublishedReleaseReplacesWhatItsServerHas();
+    checkReleaseAfterARestore();
     checkOtherCluster();
 
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
@@ -100,12 +101,35 @@ class OutboxTest {
     assertThat(readValues("unseen")).isEmpty();
   }
 
+  /** The restored file has both holds, and not the renewal. */
+  private void checkReleaseAfterARestore() throws Exception {
+    enqueueMessages("original", createValue("restored", "hold"), createValue("shared", "hold"));
+    Files.copy(directory.resolve("original"), directory.resolve("restored"));
+    drainOutbox("original", "site1-1");
+    enqueueMessages("original", createValue("shared", "renewal"));
+    drainOutbox("original", "site1-1");
+
+    enqueueMessages("restored", createValue("restored", ""), createValue("shared", ""));
+    drainOutbox("restored", "site1-1");
+
+    assertThat(readValues("restored")).isEmpty();
+    assertThat(readValues("shared")).containsExactly("renewal");
+  }
+
+  private void enqueueMessages(String file, OutgoingMessage... messages) throws IOException {
+    try (FileOutbox outbox = FileOutbox.open(directory.resolve(file))) {
+      for (OutgoingMessage message : messages) {
+        outbox.enqueue(message);
+      }
+    }
+  }
+
   private void checkOtherCluster() throws IOException {
     try (FileOutbox outbox = FileOutbox.open(directory.resolve("other"))) {
       outbox.enqueue(createValue("other", "hold").withAfter(new Token(5, Frontier.of(6, 1))));
       assertThatThrownBy(
               () -> MeridelClient.connect(harness.createClientOptions("site1").setOutbox(outbox)))
-          .hasMessageContaining("cluster");
+          .hasMessageContainingAll(outbox.toString(), "another cluster", "wrong_cluster");
       assertThat(outbox.getPendingCount()).isOne();
     }
   }

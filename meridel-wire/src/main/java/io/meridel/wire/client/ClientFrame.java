@@ -114,6 +114,15 @@ public sealed interface ClientFrame {
   @Tag(61)
   record ResendRetained(long session, Frontier firstToken) implements ClientFrame {}
 
+  /**
+   * Follows {@link ResendRetained}. The run also replaces the earlier entries of its outbox, under
+   * any producer id. It needs {@link ClientProtocol#SERVER_VERSION} 4.
+   *
+   * @param marks the last number of each writer of entry ids, up to the run's last message
+   */
+  @Tag(90)
+  record DeclareEntryMarks(long session, Frontier marks) implements ClientFrame {}
+
   /** A run of a named producer, from a client of release 0.2.0 or 0.3.0. It ends the connection. */
   @Tag(40)
   record PublishNamed(

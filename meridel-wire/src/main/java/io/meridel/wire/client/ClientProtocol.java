@@ -11,6 +11,16 @@ import io.meridel.wire.message.MessageLimits;
 public final class ClientProtocol {
   public static final int VERSION = 3;
 
+  /**
+   * The version in a {@link ServerFrame.Welcome}. Version 4 adds only {@link
+   * ClientFrame.DeclareEntryMarks}, so a client's hello keeps {@link #VERSION}, which servers of
+   * release 0.3.0 accept.
+   */
+  public static final int SERVER_VERSION = 4;
+
+  /** The bound on the writers in a {@link ClientFrame.DeclareEntryMarks}. */
+  public static final int MAX_ENTRY_MARKS = 16;
+
   /** The oldest version that a server accepts. Version 1 does not tell a named producer apart. */
   public static final int MIN_VERSION = 2;
 

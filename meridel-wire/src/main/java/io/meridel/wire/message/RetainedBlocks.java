@@ -23,6 +23,7 @@ public final class RetainedBlocks {
   public static final Header MARKER = new Header("meridel-retain", "1");
 
   private static final int ENVELOPE_TAG = 1 << 30;
+  private static final long ENTRY_MARKS_FLAG = 1L << 63;
   private static final long GAPLESS_FLAG = 1L << 62;
   private static final long CLIENT_FLAG = 1L << 61;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
@@ -35,41 +36,65 @@ public final class RetainedBlocks {
    * @param predecessors a causally closed frontier
    * @param clientPredecessors a causally closed frontier, of which only the values of the run's
    *     client are replaced. The producers of one client share the high half of their ids.
+   * @param entryMarks for each {@link EntryId#writer}, the last number that the run's outbox has up
+   *     to this run. A message replaces those before its own that precede its batch.
    * @param producerMark the accepting server had delivered the producer's messages up to this
    *     number, so these copies of them replace nothing
    * @param resent whether the client fixed {@code predecessors} for all copies. The server adds
    *     nothing to them, since its frontier can cover successors of another copy of the run.
    */
   public record Context(
-      Frontier predecessors, Frontier clientPredecessors, long producerMark, boolean resent) {
-    public static final Context EMPTY = new Context(Frontier.EMPTY, Frontier.EMPTY, 0, false);
+      Frontier predecessors,
+      Frontier clientPredecessors,
+      Frontier entryMarks,
+      long producerMark,
+      boolean resent) {
+    public static final Context EMPTY =
+        new Context(Frontier.EMPTY, Frontier.EMPTY, Frontier.EMPTY, 0, false);
 
     public static Context createForResend(Frontier firstToken) {
       return createForResend(firstToken, Frontier.EMPTY);
     }
 
     public static Context createForResend(Frontier firstToken, Frontier clientToken) {
-      return new Context(firstToken, clientToken, 0, true);
+      return new Context(firstToken, clientToken, Frontier.EMPTY, 0, true);
+    }
+
+    public Context withEntryMarks(Frontier marks) {
+      return new Context(predecessors, clientPredecessors, marks, producerMark, resent);
     }
   }
 
   /** The contexts of a batch, ascending by run. Equal contexts share their frontiers. */
-  public record Trailer(List<Frontier> frontiers, List<Run> runs) {}
+  public record Trailer(List<Frontier> frontiers, List<Run> runs) {
+    public Frontier getEntryMarks(Run run) {
+      return run.hasEntryMarks() ? frontiers.get(run.getPredecessorsEndIndex()) : Frontier.EMPTY;
+    }
+  }
 
   /**
    * The context of the run at {@code runIndex} of the header.
    *
    * @param flaggedMark {@link Context#producerMark}, with bit 62 set by release 0.3.0 if the run
-   *     follows no gap, and bit 61 if {@link Context#clientPredecessors} is the frontier after
-   *     {@code frontierIndex}
+   *     follows no gap, bit 61 if {@link Context#clientPredecessors} is the frontier after {@code
+   *     frontierIndex}, and bit 63 if {@link Context#entryMarks} follows those
    */
   public record Run(int runIndex, int frontierIndex, long flaggedMark) {
     public long producerMark() {
-      return flaggedMark & ~(GAPLESS_FLAG | CLIENT_FLAG);
+      return flaggedMark & ~(ENTRY_MARKS_FLAG | GAPLESS_FLAG | CLIENT_FLAG);
     }
 
     public boolean hasClientPredecessors() {
       return (flaggedMark & CLIENT_FLAG) != 0;
+    }
+
+    public boolean hasEntryMarks() {
+      return (flaggedMark & ENTRY_MARKS_FLAG) != 0;
+    }
+
+    /** Returns the index after those of the run's causally closed frontiers. */
+    public int getPredecessorsEndIndex() {
+      return frontierIndex + (hasClientPredecessors() ? 2 : 1);
     }
 
     public boolean isGapless() {
@@ -127,20 +152,21 @@ public final class RetainedBlocks {
       SharedBuffer block = blocks.get(runIndex);
       if (isEnvelope(block)) {
         Context context = decodeContext(block);
-        boolean hasClientPredecessors = !context.clientPredecessors().isEmpty();
-        List<Frontier> own =
-            hasClientPredecessors
-                ? List.of(context.predecessors(), context.clientPredecessors())
-                : List.of(context.predecessors());
+        List<Frontier> own = new ArrayList<>(List.of(context.predecessors()));
+        long flaggedMark = context.producerMark();
+        if (!context.clientPredecessors().isEmpty()) {
+          own.add(context.clientPredecessors());
+          flaggedMark |= CLIENT_FLAG;
+        }
+        if (!context.entryMarks().isEmpty()) {
+          own.add(context.entryMarks());
+          flaggedMark |= ENTRY_MARKS_FLAG;
+        }
         int frontierIndex = frontierIndexes.computeIfAbsent(own, absent -> frontiers.size());
         if (frontierIndex == frontiers.size()) {
           frontiers.addAll(own);
         }
-        runs.add(
-            new Run(
-                runIndex,
-                frontierIndex,
-                context.producerMark() | (hasClientPredecessors ? CLIENT_FLAG : 0)));
+        runs.add(new Run(runIndex, frontierIndex, flaggedMark));
       }
     }
     byte[] encoded = TRAILER_CODEC.encode(new Trailer(frontiers, runs));
