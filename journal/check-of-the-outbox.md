@@ -17,14 +17,14 @@ A tester who wrote none of the code ran b55b93bd on real processes, on four shar
 
 | | Finding | Steps | State |
 |---|---|---|---|
-| 1 | After a restore, a released hold stays in the retained state, although the release is delivered last. | With no client, `enqueue` a retained hold, and copy the file. Drain it with a client. Restore the copy, `enqueue` the deletion with no client, and drain. The log has hold, hold, release, and `retained list` has the hold. | **Open**; the manual now states it. The deletion replaces only the copy under its own producer id. |
+| 1 | After a restore, a released hold stays in the retained state, although the release is delivered last. | With no client, `enqueue` a retained hold, and copy the file. Drain it with a client. Restore the copy, `enqueue` the deletion with no client, and drain. The log has hold, hold, release, and `retained list` has the hold. | Fixed by [entry marks](outbox.md#replacing-a-repeated-entry), for a repetition that precedes the release. `OutboxTest.checkReleaseAfterARestore` |
 | 2 | The four steps for numbered MQTT messages left a released hold in the retained state. | Store a retained hold with its three properties, and disconnect. Connect, resend it, and await its PUBACK. Publish the deletion as number 1 of the new id, with the token of CONNACK as its only first token. | The steps now add the last acknowledgement's token. The server cannot detect an app that omits it. |
 | 3 | The changelog's upgrade step did the same. | Publish two retained holds without an outbox. In a new outbox, `enqueue` both deletions, only the first `withAfter` the last outcome's token. The second hold stays. | The step now uses `includeToken`, which left no hold. |
 | 4 | `JdbcOutbox` deadlocked on PostgreSQL, with the counter locked. | In a transaction, call `enqueue(connection, m)`. On another thread, call `publish` or `enqueue(m)`. Call `getPendingCount()` before the commit. | Fixed: the count borrows a connection. `JdbcOutboxTest.checkCountInTransaction` |
-| 5 | An MQTT app for 0.3.0 can lose a guarantee with no error. | Publish twice with only `producer` and `sequence`: both are delivered. With only Request Problem Information 1, PUBACK has no `id` or `token`. | **Open**, by design, and in the changelog |
-| 6 | A file that is truncated to 0 bytes opens as a new outbox. | Enqueue with no client, run `truncate -s 0 FILE`, and open it. | **Open**, and not in the manual |
+| 5 | An MQTT app for 0.3.0 can lose a guarantee with no error. | Publish twice with only `producer` and `sequence`: both are delivered. With only Request Problem Information 1, PUBACK has no `id` or `token`. | By design, and in the changelog. The server now logs the client id for the first case. |
+| 6 | A file that is truncated to 0 bytes opens as a new outbox. | Enqueue with no client, run `truncate -s 0 FILE`, and open it. | Fixed: the file is created by a rename, so an empty one is damage. `FileOutboxTest` |
 | 7 | The command of 0.3.0 prints `unknown` and "may still be delivered" for a named message. The advice to upgrade is only a logged warning. | `publish --producer desk --first-sequence 1 a b` | The author lists it. |
-| 8 | The error for another cluster says "the client's token or cursor is from another cluster". It names neither the outbox nor the manual's `wrong_cluster`. | Use one outbox with two clusters. | **Open** |
+| 8 | The error for another cluster says "the client's token or cursor is from another cluster". It names neither the outbox nor the manual's `wrong_cluster`. | Use one outbox with two clusters. | Fixed. `OutboxTest.checkOtherCluster` |
 
 Of the defects in [outbox.md](outbox.md), the manual states the repetition after a discard, the wider replacement after a restart, the stop at a damaged entry and the limit of `publish`.
 The first two were not reproduced.

@@ -19,6 +19,30 @@ answers of all servers. That failed at scale, and put releases before their hold
 | The file's header has the synced length, written after each sync. | It tells damage from a torn tail with no second sync. | Treating any invalid tail as torn, which loses entries silently |
 | A message leaves the outbox after its callback and `flushOutcomes`. | After a kill, every stored line of the command is in the output of one of two runs. | |
 
+## Replacing a repeated entry
+
+Two copies of an outbox send one hold under two producer ids. The release replaced only the one under its own id, and the other stayed. The options were compared by reasoning, and only the last was built.
+
+| Option | Failure |
+|---|---|
+| The release replaces its whole dependency | It removes another app's renewal. |
+| It replaces all values of its outbox, by an id in the store | A clone has that id too, and its later values are removed unseen. |
+| A repetition replaces the earlier one with its entry id | Two that are resent across a split remove each other. Two concurrent ones both stay. |
+| What replaces one repetition replaces the others in the state | The result depends on whether a concurrent deletion was delivered first. |
+| An id from `enqueue` on, so that nothing repeats | Processes that share a database would change the id at each message. |
+| A tombstone for each entry, or a mark for each writer in the state | It also covers a late repetition, but never expires and counts against the quota. |
+| The marks below as a header | It works with no new frame, but enlarges each value and its quota. |
+| **The run names its outbox's earlier entries by marks** (chosen) | A repetition that does not precede the release stays. |
+
+An entry id is a writer, which is random for each process, and a number that is drawn under the store's lock. The relay keeps the last number of the 16 most recent writers of retained
+entries, and declares them with each run. A copy has new writers, so the marks name exactly the common entries and its own. A process that outlives a restore also names what it had written before.
+
+A message replaces a named value in its batch's past. Every server has that value by then, so the state does not depend on the order of delivery. The order of entries has no cycle, so a resend may use its later past.
+The limit of 16 bounds a run's context at 272 bytes. An older writer's repetition is still replaced if it precedes the last retained message of the previous producer id.
+
+The simulator's apps now also renew their own and other apps' holds. `OutboxRetainedOracle` checks each id of each hold in both directions, and that all servers agree. The earlier check skipped repeatable holds.
+Without the rule, seed 5 keeps a released hold. Seed 1 loses a value if the marks are ignored, and also if a message may replace later ones of its run.
+
 ## Rate
 
 One client and two servers shared three cores, on a machine with other load. Each figure is the rate with a `FileOutbox` as a share of the rate without, from
@@ -36,6 +60,9 @@ alternating runs of 3 s after a warm-up. Without an outbox the rates were 70,000
 The second row changed three things at once, and their shares were not measured. The last two changes are within the noise on disk.
 `meridel publish --jsonl`, outbox on disk, reached 69, 90 and 91% at 2 KiB, and 91, 106 and 110% at 100 bytes. The client's added CPU time is about 3.5 µs for
 2 KiB. A backlog of 100,000 rows drained at 55,000 a second from SQLite and 88,000 from PostgreSQL. `bin/fault-runs outbox` repeats the comparison of rates.
+
+On 32 idle cores, with the outbox and two servers on one ext4 disk, three runs of `OutboxRun` measured 4 s each after a warm-up. At 2 KiB they reached 69, 72 and 74% of 348,000 to 392,000 messages a second,
+and at 100 bytes 74, 75 and 75% of 5.3 to 5.8 million. That disk takes synced writes of 4 MiB at 1.5 GB/s into new blocks, and at 2.4 GB/s into existing ones.
 
 ## Evidence
 
@@ -61,7 +88,8 @@ SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIA
 
 - The library's rate with an outbox on disk was about 65% on shared cores, below the aim of 70%, and is unmeasured on separate ones. The file only appends, so each page is
   allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
+- A repeated hold that is concurrent with its release, or follows it, stays in the retained state.
 - A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
-- After a restart between two retained entries, the second replaces the whole past of the first. Replacing only the outbox's own values needs the ids of earlier producers in the run's context.
+- After a restart between two retained entries, the second replaces the whole past of the first. Entry marks cannot narrow that, since most published messages have no entry id.
 - A damaged entry stops its outbox, and no tool lists or salvages the others.
 - `publish` holds a callback for each pending message, which limits an outage to about 700,000 of them.

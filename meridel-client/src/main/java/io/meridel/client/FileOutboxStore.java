@@ -80,7 +80,6 @@ final class FileOutboxStore implements OutboxStore, Closeable {
       if (lockFile.getChannel().tryLock() == null) {
         throw new IOException("it is locked by another process");
       }
-      Files.deleteIfExists(getTemporaryPath(path));
       if (Files.notExists(path)) {
         createFile(path);
       }
@@ -88,6 +87,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
       opened.add(records);
       FileOutboxStore store = new FileOutboxStore(path, maxBytes, lockFile, records);
       records.recoverRecords(store::applyRecord);
+      Files.deleteIfExists(getTemporaryPath(path));
       store.syncDirectory();
       return store;
     } catch (IOException | MalformedDataException e) {
@@ -104,6 +104,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   /** The file gets its name only with a durable header, so an empty one is damage. */
   private static void createFile(Path path) throws IOException {
+    Files.deleteIfExists(getTemporaryPath(path));
     try (OutboxFile created = new OutboxFile(getTemporaryPath(path))) {
       created.syncNewFile();
     }

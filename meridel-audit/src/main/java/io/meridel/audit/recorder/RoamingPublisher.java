@@ -35,7 +35,9 @@ final class RoamingPublisher extends Publisher implements OutboxListener {
     super(recording, PublisherKind.ROAMING);
     this.tokenSource = tokenSource;
     try {
-      Path file = Files.createTempFile("meridel-audit", ".outbox");
+      Path directory = Files.createTempDirectory("meridel-audit");
+      Path file = directory.resolve("outbox");
+      directory.toFile().deleteOnExit();
       file.toFile().deleteOnExit();
       Path.of(file + ".lock").toFile().deleteOnExit();
       outbox = FileOutbox.open(file);
