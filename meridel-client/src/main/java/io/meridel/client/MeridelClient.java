@@ -7,7 +7,6 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
-import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
@@ -88,13 +87,6 @@ public final class MeridelClient implements AutoCloseable {
       client.connections.start();
     } catch (MeridelException e) {
       client.close(Duration.ZERO);
-      if (e.getCode() == ErrorCode.WRONG_CLUSTER && options.outbox != null) {
-        throw new MeridelException(
-            e.getCode(),
-            "wrong_cluster: %s belongs to cluster %s. %s"
-                .formatted(options.outbox, Ids.format(client.getClusterId()), e.getMessage()),
-            e);
-      }
       throw e;
     }
     return client;
