@@ -22,8 +22,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -314,7 +314,7 @@ final class FileOutboxStore implements OutboxStore, Closeable {
     file = target;
     locations = newLocations;
     // The last close of a large file frees its blocks, which would stall the relay.
-    var unused = CompletableFuture.runAsync(replaced::closeQuietly);
+    ForkJoinPool.commonPool().execute(replaced::closeQuietly);
     try {
       syncDirectory();
     } catch (IOException e) {
