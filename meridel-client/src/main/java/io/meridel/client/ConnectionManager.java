@@ -107,6 +107,13 @@ final class ConnectionManager {
     try {
       awaitFirstWelcome();
     } catch (MeridelException e) {
+      if (options.outbox != null && e.getCode() == ErrorCode.WRONG_CLUSTER) {
+        throw new MeridelException(
+            e.getCode(),
+            "wrong_cluster: %s belongs to another cluster. %s"
+                .formatted(options.outbox, e.getMessage()),
+            e);
+      }
       if (options.outbox == null || e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
       }

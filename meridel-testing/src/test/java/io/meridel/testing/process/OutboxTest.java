@@ -129,7 +129,7 @@ class OutboxTest {
       outbox.enqueue(createValue("other", "hold").withAfter(new Token(5, Frontier.of(6, 1))));
       assertThatThrownBy(
               () -> MeridelClient.connect(harness.createClientOptions("site1").setOutbox(outbox)))
-          .hasMessageContainingAll("outbox", "another cluster");
+          .hasMessageContainingAll(outbox.toString(), "another cluster", "wrong_cluster");
       assertThat(outbox.getPendingCount()).isOne();
     }
   }
