@@ -86,7 +86,7 @@ SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIA
 
 ## Open
 
-- The library's rate with an outbox on disk was about 65% on shared cores, below the aim of 70%, and is unmeasured on separate ones. The file only appends, so each page is
+- At 2 KiB the rate with an outbox on disk has no margin over the aim of 70%, and a faster plain client lowers the share. The file only appends, so each page is
   allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
 - A repeated hold that is concurrent with its release, or follows it, stays in the retained state.
 - A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
