@@ -43,6 +43,7 @@ public final class Main {
           StatusCommand.class,
           InitCommand.class,
           ServerCommand.class,
+          AotCacheCommand.class,
           ConfigCommand.class,
           CertificateCommand.class,
           UserCommand.class,

@@ -41,8 +41,11 @@ public record ClusterDirectory(Path root) {
 
   /** Returns the credentials of an app. They exist only if the cluster uses TLS. */
   public Credentials readCredentials() {
-    return JsonFiles.read(
-        getSecurity().getCredentialsFile(SecuritySetup.APP_USER), Credentials.class);
+    return JsonFiles.read(getCredentialsFile(), Credentials.class);
+  }
+
+  public Path getCredentialsFile() {
+    return getSecurity().getCredentialsFile(SecuritySetup.APP_USER);
   }
 
   SecurityDirectory getSecurity() {

@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
  */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(90);
 
   /** Bounds the wait for a state that a cut or a backlog can legitimately delay. */
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(20);
@@ -164,6 +165,15 @@ public final class LocalCluster {
   /** Sends SIGKILL and returns when the processes have exited. */
   public void killServers(String names) {
     processes.killProcesses(topology.resolveServers(names));
+  }
+
+  /** Sends SIGTERM and returns when the process has exited. */
+  public void terminateServer(String server) {
+    ProcessHandle.of(describeServer(server).pid()).orElseThrow().destroy();
+    if (!Polling.waitUntil(STOP_TIMEOUT, () -> !isRunning(server))) {
+      throw new CommandException(
+          server + " has not exited " + STOP_TIMEOUT.toSeconds() + " s after SIGTERM");
+    }
   }
 
   public void pauseServers(String names) {

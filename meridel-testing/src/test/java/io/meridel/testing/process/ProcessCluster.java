@@ -182,8 +182,7 @@ public final class ProcessCluster implements AfterEachCallback {
 
   /** Sends SIGTERM and returns when the process has exited. */
   public static void terminateServer(LocalCluster cluster, String server) {
-    ProcessHandle.of(cluster.describeServer(server).pid()).orElseThrow().destroy();
-    waitUntil(server + " has stopped", () -> !cluster.isRunning(server));
+    cluster.terminateServer(server);
   }
 
   /** Lets the workload run. The duration is the length of a fault, never a wait for a result. */

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A class-data archive that the servers of all tests in this JVM share. The tests start about 200
+ * An ahead-of-time cache that the servers of all tests in this JVM share. The tests start about 200
  * servers, and class loading is a large part of each start; see journal/test-suite-time.md.
  */
 final class ServerClassArchive {
@@ -34,27 +34,26 @@ final class ServerClassArchive {
     if (archiveFile == null) {
       archiveFile = createArchive();
     }
-    return spec.addJvmOptions(createOptions("-XX:SharedArchiveFile=" + archiveFile));
+    return spec.addJvmOptions(createOptions("-XX:AOTCache=" + archiveFile));
   }
 
   private static Path createArchive() throws IOException {
-    Path file =
-        Files.createTempDirectory(Path.of("target").toAbsolutePath(), "classes-")
-            .resolve("server.jsa");
+    Path directory = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "classes-");
     ClusterSpec spec =
         ClusterSpec.create(1, 2)
             .addJvmOptions(Commands.SHORT_RUN_JVM_OPTIONS)
-            .addJvmOptions(createOptions("-XX:ArchiveClassesAtExit=" + file));
+            .addJvmOptions(createOptions("-XX:AOTCacheOutput=" + directory.resolve("%p")));
     try (TemporaryCluster temporaryCluster = TemporaryCluster.start(spec)) {
       LocalCluster cluster = temporaryCluster.getCluster();
       try (DispatchLoad workload = DispatchLoad.start(cluster, DispatchOptions.create(10))) {
         workload.waitForProgress("site1");
       }
-      // A server writes the archive only after SIGTERM, so the file has one writer.
+      Path file = directory.resolve("pid" + cluster.describeServer("site1-1").pid());
+      // A server writes the archive only after SIGTERM.
       cluster.killServers("site1-2");
-      ProcessCluster.terminateServer(cluster, "site1-1");
+      cluster.terminateServer("site1-1");
+      return file;
     }
-    return file;
   }
 
   private static List<String> createOptions(String archiveOption) {
