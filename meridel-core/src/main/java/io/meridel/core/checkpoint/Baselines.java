@@ -2,6 +2,7 @@ package io.meridel.core.checkpoint;
 
 import io.meridel.core.journal.Journal;
 import io.meridel.core.journal.JournalRecord;
+import io.meridel.core.log.DiskException;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.retention.BaselineCoverage;
@@ -14,6 +15,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -65,6 +67,8 @@ public final class Baselines implements BaselineCoverage {
   private boolean requested;
   private boolean retainedIdsOutdated = true;
   private boolean busy;
+  private boolean promoting;
+  private boolean newestHasAllMarks;
   private long checkpointBytes = 1;
 
   public Baselines(
@@ -95,19 +99,24 @@ public final class Baselines implements BaselineCoverage {
     appendedId = id;
   }
 
+  /** Takes over the baseline of the newest checkpoint. */
+  public void restore(NodeSnapshot.Retention retention) {
+    appendedId = retention.baseline();
+    newestHasAllMarks = retention.hasAllMarks();
+  }
+
   public void completeRecovery() {
     capturedPosition = log.getAppendedPosition() - budget.getMaxPendingBytes() / 2;
-    for (long id : log.listCheckpoints()) {
-      if (id < appendedId) {
-        continue;
-      }
-      NodeSnapshot snapshot = NodeSnapshot.CODEC.decode(log.readCheckpoint(id));
-      captured = snapshot.position().delivered();
+    List<Long> ids = log.listCheckpoints();
+    for (long id : ids) {
       if (id == appendedId) {
+        captured = NodeSnapshot.Head.decode(log.readCheckpoint(id)).position().delivered();
+        log.cacheCheckpoint(id, _ -> {});
         setBaseline(id, captured);
         stable.advance(captured);
-      } else if (snapshot.retention().hasAllMarks()) {
-        addCandidate(new Candidate(id, captured, 0, snapshot.counts().appendedCount()));
+      } else if (id > appendedId && (newestHasAllMarks || id != ids.getLast())) {
+        // An older checkpoint is listed only if it was a candidate.
+        restoreCandidate(id);
       }
     }
     appendedId = durableId;
@@ -229,18 +238,32 @@ public final class Baselines implements BaselineCoverage {
     capturedAt = context.getNow();
     capturedPosition = log.getAppendedPosition();
     capturedBatchBytes = ledger.getDeliveredBatchBytes();
-    byte[] state = NodeSnapshot.CODEC.encode(snapshot);
-    checkpointBytes = state.length;
     log.writeCheckpoint(
-        state,
+        () -> NodeSnapshot.CODEC.encode(snapshot),
         id -> {
           busy = false;
+          checkpointBytes = log.readCheckpoint(id).length;
           if (snapshot.retention().hasAllMarks()) {
             addCandidate(
                 new Candidate(id, captured, capturedAt, snapshot.counts().appendedCount()));
           }
           waiters.forEach(Runnable::run);
         });
+  }
+
+  private void restoreCandidate(long id) {
+    try {
+      NodeSnapshot.Head head = NodeSnapshot.Head.decode(log.readCheckpoint(id));
+      captured = head.position().delivered();
+      addCandidate(new Candidate(id, captured, 0, head.counts().appendedCount()));
+    } catch (DiskException _) {
+      warnOfDamage(id);
+    }
+  }
+
+  private void warnOfDamage(long id) {
+    context.logWarning(
+        "checkpoint " + Ids.format(id) + " is damaged; a later one becomes the baseline instead");
   }
 
   /**
@@ -279,21 +302,34 @@ public final class Baselines implements BaselineCoverage {
         && byteCount > budget.getMaxPendingBytes() / 8;
   }
 
+  /** Only the newest state is in memory, so an older one is verified before custody is trimmed. */
   private void promoteStableCandidate() {
-    if (appendedId != durableId) {
+    if (promoting || appendedId != durableId || !isStable(0)) {
       return;
     }
-    Candidate newest = null;
-    while (!candidates.isEmpty()
-        && streams.covers(StreamState::getStable, candidates.getFirst().delivered())) {
-      newest = candidates.removeFirst();
+    while (isStable(1)) {
+      candidates.removeFirst();
     }
-    if (newest != null) {
-      Candidate promoted = newest;
-      appendedId = promoted.id();
+    promoting = true;
+    log.cacheCheckpoint(candidates.getFirst().id(), this::finishPromotion);
+  }
+
+  private boolean isStable(int candidateIndex) {
+    return candidateIndex < candidates.size()
+        && streams.covers(StreamState::getStable, candidates.get(candidateIndex).delivered());
+  }
+
+  private void finishPromotion(boolean intact) {
+    promoting = false;
+    Candidate candidate = candidates.removeFirst();
+    if (intact) {
+      appendedId = candidate.id();
       journal.append(
-          new JournalRecord.BaselineAdvanced(promoted.id()),
-          () -> setBaseline(promoted.id(), promoted.delivered()));
+          new JournalRecord.BaselineAdvanced(candidate.id()),
+          () -> setBaseline(candidate.id(), candidate.delivered()));
+    } else {
+      retainedIdsOutdated = true;
+      warnOfDamage(candidate.id());
     }
   }
 

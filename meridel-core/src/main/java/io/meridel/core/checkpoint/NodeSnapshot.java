@@ -18,7 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The state in a checkpoint. With the producer marks, it is all that outlives trimming.
+ * The state in a checkpoint. With the producer marks, it is all that outlives trimming. It is
+ * encoded on another thread, so no part of it may change.
  *
  * @param controlRecords the records that restore the replicated state
  * @param localEvents the events that restore further state of this server. They have tags, so a new
@@ -59,6 +60,21 @@ public record NodeSnapshot(
                   SharedBuffer.wrap(ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 1)))));
         }
       };
+
+  /** The leading fields of a snapshot, whose size does not depend on the replicated state. */
+  public record Head(
+      boolean established,
+      JournalPosition position,
+      long historyStart,
+      JournalRecord.Installed view,
+      List<StreamState.Snapshot> streams,
+      MessageCounts.Snapshot counts) {
+    private static final Codec<Head> HEAD_CODEC = Codec.derive(Head.class);
+
+    static Head decode(byte[] state) {
+      return HEAD_CODEC.read(new WireReader(state));
+    }
+  }
 
   /**
    * The state of baselines and repair.

@@ -80,7 +80,7 @@ final class BulkWriter {
   /** Permits bulk segments, with ids above those that the recovered log has. */
   void enable() {
     nextSegment = FileNames.FIRST_BULK_SEGMENT;
-    for (SegmentSummary summary : parts.manifests().get().segments()) {
+    for (SegmentSummary summary : parts.manifests().getSegments()) {
       nextSegment = Math.max(nextSegment, summary.id() + 1);
     }
     for (OpenSegment segment : parts.tail().getSegments()) {

@@ -1,24 +1,27 @@
 package io.meridel.core.log;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The states of the listed checkpoints, in memory. No peer has a copy of such a file, so this one
- * serves baselines and replaces a file that is damaged.
+ * The states of the newest and the cached checkpoints, in memory. No peer has a copy of such a
+ * file, so this one serves baselines and replaces a file that is damaged.
  */
 final class CheckpointStates {
-  /** Beyond this size only the oldest and the newest state stay in memory. */
-  private static final long MAX_BYTES = 64 << 20;
-
   private final Disk disk;
   private final BackgroundTasks tasks;
   private final ManifestStore manifests;
   private final BlockFiles blocks;
   private final NavigableMap<Long, byte[]> statesById = new TreeMap<>();
+  private final Set<Long> cachedIds = new HashSet<>();
 
   CheckpointStates(Disk disk, BackgroundTasks tasks, ManifestStore manifests, BlockFiles blocks) {
     this.disk = disk;
@@ -27,22 +30,51 @@ final class CheckpointStates {
     this.blocks = blocks;
   }
 
-  /** Reads the file if the state is not in memory. */
-  byte[] getState(long id) {
-    byte[] state = statesById.get(id);
-    if (state == null) {
-      state = manifests.get().getCheckpoint(id).readState(blocks);
-      addState(id, state);
+  /** Reads the state of the newest checkpoint at a start. Returns null if there is none. */
+  byte @Nullable [] loadNewestState() {
+    List<Manifest.Checkpoint> checkpoints = manifests.get().checkpoints();
+    if (checkpoints.isEmpty()) {
+      return null;
     }
+    byte[] state = checkpoints.getLast().readState(blocks);
+    setNewestState(checkpoints.getLast().id(), state);
     return state;
   }
 
-  void addState(long id, byte[] state) {
+  void setNewestState(long id, byte[] state) {
+    cachedIds.removeIf(cached -> !isListed(cached));
+    statesById.keySet().retainAll(cachedIds);
     statesById.put(id, state);
-    statesById.keySet().removeIf(other -> !isListed(other));
-    while (statesById.size() > 2
-        && statesById.values().stream().mapToLong(bytes -> bytes.length).sum() > MAX_BYTES) {
-      statesById.remove(statesById.lowerKey(statesById.lastKey()));
+  }
+
+  /** Reads the file if the state is not in memory. */
+  byte[] readState(long id) {
+    byte[] state = statesById.get(id);
+    return state != null ? state : manifests.get().getCheckpoint(id).readState(blocks);
+  }
+
+  /** See {@link Log#cacheCheckpoint}. */
+  void cacheState(long id, Consumer<Boolean> callback) {
+    cachedIds.add(id);
+    if (statesById.containsKey(id)) {
+      callback.accept(true);
+      return;
+    }
+    Manifest.Checkpoint checkpoint = manifests.get().getCheckpoint(id);
+    disk.submit(
+        Disk.Queue.READ,
+        () -> readIfIntact(checkpoint),
+        state -> {
+          state.ifPresent(bytes -> statesById.put(id, bytes));
+          callback.accept(state.isPresent());
+        });
+  }
+
+  private Optional<byte[]> readIfIntact(Manifest.Checkpoint checkpoint) {
+    try {
+      return Optional.of(checkpoint.readState(blocks));
+    } catch (DiskException _) {
+      return Optional.empty();
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ final class Checkpointer {
   private final GroupCommitter committer;
   private final SegmentAllocator allocator;
   private final Deque<Request> requests = new ArrayDeque<>();
+
+  /** The states of the first requests. The others are being encoded. */
+  private final Deque<byte[]> states = new ArrayDeque<>();
+
   private boolean writing;
   private boolean postponed;
   private boolean mayPostpone;
@@ -30,12 +35,7 @@ final class Checkpointer {
       OpenSegment activeSegment,
       Tail.Capture capture,
       List<RunTable<?, ?>.Capture> tableChanges,
-      ByteBuffer state,
-      LongConsumer callback) {
-    long sumBytes() {
-      return capture.indexBytes() + state.limit();
-    }
-  }
+      LongConsumer callback) {}
 
   /**
    * The work on the index of one slice.
@@ -76,9 +76,9 @@ final class Checkpointer {
   /** Returns by how much the states that wait exceed the newest one, whose size is reserved. */
   long computeGrowthBytes() {
     List<Manifest.Checkpoint> checkpoints = parts.manifests().get().checkpoints();
-    return requests.isEmpty() || checkpoints.isEmpty()
+    return states.isEmpty() || checkpoints.isEmpty()
         ? 0
-        : Math.max(0, requests.getLast().state().limit() - checkpoints.getLast().fileBytes());
+        : Math.max(0, states.getLast().length - checkpoints.getLast().fileBytes());
   }
 
   /** Returns whether the oldest request waits for cleaning. */
@@ -96,17 +96,24 @@ final class Checkpointer {
     mayPostpone = true;
   }
 
-  void request(byte[] state, LongConsumer callback) {
+  void request(Supplier<byte[]> encoder, LongConsumer callback) {
     requests.add(
         new Request(
             committer.getAppendedPosition(),
             parts.tail().getActive(),
             parts.tail().capture(),
             tables.capture(),
-            ByteBuffer.wrap(state),
             callback));
     committer.commit();
-    startNext();
+    parts
+        .disk()
+        .submit(
+            Disk.Queue.CHECKPOINT,
+            encoder,
+            state -> {
+              states.add(state);
+              startNext();
+            });
   }
 
   void retain(Set<Long> ids, Runnable callback) {
@@ -122,17 +129,23 @@ final class Checkpointer {
             callback);
   }
 
-  /** Starts the oldest request once its position is durable, its segment has a file and it fits. */
+  /**
+   * Starts the oldest request once its state is encoded, its position is durable, its segment has a
+   * file and it fits.
+   */
   void startNext() {
-    Request request = requests.peek();
-    if (writing
-        || request == null
-        || request.position() > committer.getDurablePosition()
-        || request.activeSegment().output == null
-        || allocator.awaitSpace(request.sumBytes())) {
+    if (writing || states.isEmpty()) {
       return;
     }
-    postponed = mayPostpone && !allocator.fitsBudget(request.sumBytes());
+    Request request = requests.element();
+    byte[] state = states.element();
+    long byteCount = request.capture().indexBytes() + state.length;
+    if (request.position() > committer.getDurablePosition()
+        || request.activeSegment().output == null
+        || allocator.awaitSpace(byteCount)) {
+      return;
+    }
+    postponed = mayPostpone && !allocator.fitsBudget(byteCount);
     if (postponed) {
       return;
     }
@@ -151,17 +164,17 @@ final class Checkpointer {
         .tasks()
         .submit(
             Disk.Queue.CHECKPOINT,
-            () -> writeFiles(request, id, jobs),
+            () -> writeFiles(request, state, id, jobs),
             result -> commit(request, id, result));
   }
 
-  private Result writeFiles(Request request, long id, List<IndexJob> jobs) {
+  private Result writeFiles(Request request, byte[] state, long id, List<IndexJob> jobs) {
     List<IndexResult> indexes = jobs.stream().map(this::writeIndex).toList();
     request.tableChanges().forEach(changes -> changes.writeRun(id));
     String name = FileNames.formatCheckpoint(id);
-    ByteBuffer state = parts.getBlocks().encodeBlock(name, 0, request.state());
-    BlockFiles.writeFile(parts.disk(), name, state);
-    return new Result(indexes, state.limit());
+    ByteBuffer block = parts.getBlocks().encodeBlock(name, 0, ByteBuffer.wrap(state));
+    BlockFiles.writeFile(parts.disk(), name, block);
+    return new Result(indexes, block.limit());
   }
 
   private IndexResult writeIndex(IndexJob job) {
@@ -215,8 +228,10 @@ final class Checkpointer {
             manifest ->
                 addCheckpoint(manifest, id, result, newRuns)
                     .withReplayStart(request.capture().getEnd()),
+            result.indexes().stream().map(IndexResult::summary).toList(),
+            List.of(),
             () -> {
-              parts.states().addState(id, request.state().array());
+              parts.states().setNewestState(id, states.remove());
               result.indexes().forEach(index -> index.cacheUpdate().run());
               parts.tail().remove(request.capture());
               result.indexes().stream()
@@ -238,10 +253,6 @@ final class Checkpointer {
     runs.addAll(newRuns);
     List<Manifest.Checkpoint> checkpoints = new ArrayList<>(manifest.checkpoints());
     checkpoints.add(new Manifest.Checkpoint(id, result.stateFileBytes(), false, runs));
-    Manifest edited = manifest.withCheckpoints(checkpoints);
-    for (IndexResult index : result.indexes()) {
-      edited = edited.withSegment(index.summary().id(), index.summary());
-    }
-    return edited;
+    return manifest.withCheckpoints(checkpoints);
   }
 }

@@ -31,7 +31,7 @@ final class InheritedFiles {
   static void syncAll(LogParts parts) {
     InheritedFiles files = new InheritedFiles(parts);
     Set<String> required = new TreeSet<>(files.unsynced);
-    for (SegmentSummary summary : parts.manifests().get().segments()) {
+    for (SegmentSummary summary : parts.manifests().getSegments()) {
       files.segments.add(summary.id());
       files.listCheckpointedFiles(summary.id()).forEach(required::remove);
     }

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +126,13 @@ public interface Log extends BatchReads, StreamArchive {
   boolean isCheckpointDue();
 
   /**
-   * Captures {@code state}, the producer marks and the archived streams as of the appended
-   * position, and persists them once that position is durable. {@code callback} then gets the
-   * checkpoint's id.
+   * Captures the producer marks and the archived streams as of the appended position, and persists
+   * them with a state once that position is durable. {@code callback} then gets the checkpoint's
+   * id.
+   *
+   * @param encoder returns the state as of this call, on another thread
    */
-  void writeCheckpoint(byte[] state, LongConsumer callback);
+  void writeCheckpoint(Supplier<byte[]> encoder, LongConsumer callback);
 
   /** Returns the bytes that all files of the data directory occupy. */
   long getUsedBytes();
@@ -226,8 +229,19 @@ public interface Log extends BatchReads, StreamArchive {
    */
   void retainCheckpoints(Set<Long> ids, Runnable callback);
 
-  /** Reads the state of a checkpoint in {@link #listCheckpoints} synchronously. */
+  /**
+   * Returns the state of a checkpoint in {@link #listCheckpoints}. Unless it is the newest or
+   * cached, this reads its file synchronously.
+   *
+   * @throws DiskException if that file is damaged
+   */
   byte[] readCheckpoint(long id);
+
+  /**
+   * Keeps the state of a listed checkpoint in memory for as long as it is listed. {@code callback}
+   * gets false if its file is damaged, and runs at once if the state is in memory.
+   */
+  void cacheCheckpoint(long id, Consumer<Boolean> callback);
 
   /**
    * Reads up to {@code limit} of a listed checkpoint's marks synchronously, ascending by producer,

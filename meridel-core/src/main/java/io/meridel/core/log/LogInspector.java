@@ -2,6 +2,7 @@ package io.meridel.core.log;
 
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ public final class LogInspector {
   private final Visitor visitor;
   private final Map<String, Long> files;
   private final Manifest manifest;
+  private final Collection<SegmentSummary> segments;
   private final BlockFiles blocks;
   private final IndexFiles indexFiles;
 
@@ -59,7 +61,10 @@ public final class LogInspector {
     this.reader = reader;
     this.visitor = visitor;
     files = reader.listFiles();
-    manifest = Manifest.read(reader, files.getOrDefault(FileNames.MANIFEST, 0L));
+    ManifestFile.Content content =
+        ManifestFile.read(reader, files.getOrDefault(FileNames.MANIFEST, 0L));
+    manifest = content.manifest();
+    segments = content.segmentsById().values();
     blocks = new BlockFiles(reader, manifest.owner().diskId());
     indexFiles = new IndexFiles(blocks, Ids.hashName(manifest.owner().serverName()));
   }
@@ -103,7 +108,7 @@ public final class LogInspector {
 
   private void inspectSegments() {
     long replaySegment = manifest.replayStart().segment();
-    for (SegmentSummary summary : manifest.segments()) {
+    for (SegmentSummary summary : segments) {
       if (!indexFiles.load(summary).indexIntact()) {
         visitor.onDamage(
             blocks.describeFile(summary.formatIndexName())

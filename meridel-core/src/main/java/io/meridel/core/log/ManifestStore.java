@@ -2,20 +2,36 @@ package io.meridel.core.log;
 
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
-/** The durable manifest. Edits that arrive during a write share the next write. */
+/**
+ * The durable manifest and its segments. Updates that arrive during a write share the next write,
+ * which takes time in proportion to the segments that they change.
+ */
 final class ManifestStore {
   private final Disk disk;
   private final BackgroundTasks tasks;
   private final Consumer<Change> listener;
-  private List<Edit> queuedEdits = new ArrayList<>();
+
+  /** Changes only between two writes, so the thread that writes may read it. */
+  private final NavigableMap<Long, SegmentSummary> segmentsById;
+
+  private List<Update> queuedUpdates = new ArrayList<>();
+  private ManifestFile file;
   private Manifest manifest;
   private long lastFileId;
+  private long segmentBytes;
   private Totals totals;
   private boolean writing;
 
@@ -27,10 +43,14 @@ final class ManifestStore {
   record Change(
       List<SegmentSummary> removed, List<SegmentSummary> added, Map<String, Long> garbage) {}
 
-  private record Edit(UnaryOperator<Manifest> change, Runnable callback) {}
+  private record Update(
+      UnaryOperator<Manifest> change,
+      List<SegmentSummary> segments,
+      List<Long> removedSegmentIds,
+      Runnable callback) {}
 
   /**
-   * Sums over one manifest, which are computed off the node's thread.
+   * Sums over one manifest.
    *
    * @param checkpointedBytes the size of its files and of their replacements, without the segment
    *     in which replay starts
@@ -39,7 +59,8 @@ final class ManifestStore {
    */
   record Totals(long checkpointedBytes, long metadataBytes, long newestRunBytes) {}
 
-  private record Written(Manifest manifest, Change change, Totals totals) {}
+  private record Written(
+      ManifestFile file, ManifestFile.Edit edit, Change change, long checkpointFileBytes) {}
 
   /** Reads the manifest, or creates it in a directory that has none of the log's files. */
   ManifestStore(
@@ -51,22 +72,41 @@ final class ManifestStore {
     disk.syncDirectory();
     disk.delete(FileNames.NEW_MANIFEST);
     Map<String, Long> files = disk.listFiles();
-    long manifestBytes = files.getOrDefault(FileNames.MANIFEST, 0L);
     if (files.containsKey(FileNames.MANIFEST)
         || files.keySet().stream().anyMatch(FileNames::isLogFile)) {
-      manifest = Manifest.read(disk, manifestBytes);
+      ManifestFile.Content content =
+          ManifestFile.read(disk, files.getOrDefault(FileNames.MANIFEST, 0L));
+      file = content.file();
+      manifest = content.manifest();
+      segmentsById = content.segmentsById();
       requireOwner(newOwner);
+      file.syncHeader(disk);
     } else {
       Manifest.ReplayStart none = new Manifest.ReplayStart(0, RecordHeader.BYTES, 0);
-      manifest = new Manifest(newOwner, none, 0, List.of(), List.of());
-      manifestBytes = manifest.write(disk);
+      manifest = new Manifest(newOwner, none, 0, List.of());
+      segmentsById = new TreeMap<>();
+      file = ManifestFile.create(disk, manifest, List.of());
     }
-    lastFileId = manifest.findHighestFileId();
-    totals = computeTotals(manifest, manifest.listFiles(), manifestBytes);
+    lastFileId =
+        getSegments().stream()
+            .mapToLong(segment -> Math.max(segment.compactionId(), segment.index().id()))
+            .reduce(manifest.findHighestFileId(), Math::max);
+    segmentBytes = sumBytes(getSegments());
+    totals = computeTotals(manifest.sumCheckpointFileBytes());
   }
 
   Manifest get() {
     return manifest;
+  }
+
+  /** Returns the main segments up to that of the replay start and the bulk ones, ascending. */
+  Collection<SegmentSummary> getSegments() {
+    return Collections.unmodifiableCollection(segmentsById.values());
+  }
+
+  /** Returns the size of each file that the manifest refers to. */
+  Map<String, Long> listFiles() {
+    return listFiles(manifest, getSegments());
   }
 
   long allocateFileId() {
@@ -80,12 +120,12 @@ final class ManifestStore {
   /** Records synchronously that the first segment exists, so that its absence is damage. */
   void startAtFirstSegment() {
     manifest = manifest.withReplayStart(new Manifest.ReplayStart(1, RecordHeader.BYTES, 0));
-    manifest.write(disk);
+    file = ManifestFile.create(disk, manifest, getSegments());
   }
 
   /** Runs {@code callback} once the durable manifest has the current format version. */
   void upgradeFormat(Runnable callback) {
-    if (Manifest.isOutdated(disk)) {
+    if (file.isOutdated()) {
       update(UnaryOperator.identity(), callback);
     } else {
       callback.run();
@@ -97,74 +137,93 @@ final class ManifestStore {
    * that is durable.
    */
   void update(UnaryOperator<Manifest> change, Runnable callback) {
-    queuedEdits.add(new Edit(change, callback));
-    writeQueuedEdits();
+    update(change, List.of(), List.of(), callback);
   }
 
-  private void writeQueuedEdits() {
-    if (writing || queuedEdits.isEmpty()) {
+  /** Also removes {@code removedSegmentIds} and then adds or replaces {@code segments}. */
+  void update(
+      UnaryOperator<Manifest> change,
+      List<SegmentSummary> segments,
+      List<Long> removedSegmentIds,
+      Runnable callback) {
+    queuedUpdates.add(new Update(change, segments, removedSegmentIds, callback));
+    writeQueuedUpdates();
+  }
+
+  private void writeQueuedUpdates() {
+    if (writing || queuedUpdates.isEmpty()) {
       return;
     }
     writing = true;
-    List<Edit> edits = queuedEdits;
-    queuedEdits = new ArrayList<>();
-    Manifest before = manifest;
-
+    List<Update> updates = queuedUpdates;
+    queuedUpdates = new ArrayList<>();
     tasks.submit(
         Disk.Queue.MANIFEST,
-        () -> write(before, edits),
+        () -> write(updates),
         written -> {
-          manifest = written.manifest();
-          totals = written.totals();
+          file = written.file();
+          manifest = written.edit().manifest();
+          written.edit().applyTo(segmentsById);
+          segmentBytes += sumBytes(written.change().added()) - sumBytes(written.change().removed());
+          totals = computeTotals(written.checkpointFileBytes());
           listener.accept(written.change());
-          edits.forEach(edit -> edit.callback().run());
+          updates.forEach(update -> update.callback().run());
           writing = false;
-          writeQueuedEdits();
+          writeQueuedUpdates();
         });
   }
 
-  private Written write(Manifest before, List<Edit> edits) {
-    Manifest after = before;
-    for (Edit edit : edits) {
-      after = edit.change().apply(after);
+  private Written write(List<Update> updates) {
+    Manifest edited = manifest;
+    Map<Long, SegmentSummary> addedById = new TreeMap<>();
+    Set<Long> changedIds = new TreeSet<>();
+    for (Update update : updates) {
+      edited = update.change().apply(edited);
+      update.removedSegmentIds().forEach(addedById::remove);
+      update.segments().forEach(summary -> addedById.put(summary.id(), summary));
+      changedIds.addAll(update.removedSegmentIds());
     }
-    int manifestBytes = after.write(disk);
-    Map<String, Long> files = after.listFiles();
-    Map<String, Long> garbage = before.listFiles();
-    garbage.keySet().removeAll(files.keySet());
-    Change change =
-        new Change(
-            subtract(before.segments(), after.segments()),
-            subtract(after.segments(), before.segments()),
-            garbage);
-    return new Written(after, change, computeTotals(after, files, manifestBytes));
+    changedIds.addAll(addedById.keySet());
+    List<SegmentSummary> added = List.copyOf(addedById.values());
+    List<SegmentSummary> removed =
+        changedIds.stream().map(segmentsById::get).filter(Objects::nonNull).toList();
+    changedIds.removeAll(addedById.keySet());
+    ManifestFile.Edit edit = new ManifestFile.Edit(edited, added, List.copyOf(changedIds));
+    ManifestFile committed = file.commit(disk, edit, segmentsById);
+    Map<String, Long> garbage = listFiles(manifest, removed);
+    garbage.keySet().removeAll(listFiles(edited, added).keySet());
+    return new Written(
+        committed, edit, new Change(removed, added, garbage), edited.sumCheckpointFileBytes());
   }
 
-  private static List<SegmentSummary> subtract(
-      List<SegmentSummary> minuend, List<SegmentSummary> subtrahend) {
-    Map<Long, SegmentSummary> byId = new HashMap<>();
-    subtrahend.forEach(segment -> byId.put(segment.id(), segment));
-    return minuend.stream().filter(segment -> !segment.equals(byId.get(segment.id()))).toList();
+  private static Map<String, Long> listFiles(
+      Manifest manifest, Collection<SegmentSummary> segments) {
+    Map<String, Long> sizes = new LinkedHashMap<>();
+    for (SegmentSummary segment : segments) {
+      sizes.put(segment.formatFileName(), (long) segment.fileBytes());
+      sizes.put(segment.formatIndexName(), segment.index().fileBytes());
+    }
+    sizes.putAll(manifest.listCheckpointFiles());
+    return sizes;
+  }
+
+  private static long sumBytes(Collection<SegmentSummary> segments) {
+    return segments.stream().mapToLong(SegmentSummary::sumFileBytes).sum();
   }
 
   /**
    * The manifest and the newest checkpoint file count twice, because the next checkpoint writes
    * their replacement beside them.
    */
-  private static Totals computeTotals(
-      Manifest manifest, Map<String, Long> files, long manifestBytes) {
-    String replaySegment = FileNames.formatSegment(manifest.replayStart().segment(), 0);
-    long totalBytes =
-        files.values().stream().mapToLong(Long::longValue).sum()
-            + 2 * manifestBytes
+  private Totals computeTotals(long checkpointFileBytes) {
+    long metadataBytes =
+        checkpointFileBytes
+            + 2L * file.fileBytes()
             + (manifest.checkpoints().isEmpty() ? 0 : manifest.checkpoints().getLast().fileBytes());
-    long segmentBytes =
-        manifest.segments().stream()
-            .mapToLong(segment -> segment.fileBytes() + segment.index().fileBytes())
-            .sum();
+    SegmentSummary replaySegment = segmentsById.get(manifest.replayStart().segment());
     return new Totals(
-        totalBytes - files.getOrDefault(replaySegment, 0L),
-        totalBytes - segmentBytes,
+        metadataBytes + segmentBytes - (replaySegment == null ? 0 : replaySegment.fileBytes()),
+        metadataBytes,
         Manifest.sumRunBytes(manifest.getNewestRuns()));
   }
 

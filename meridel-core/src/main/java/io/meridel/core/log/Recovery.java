@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import static io.meridel.core.log.SalvagingReader.SECTOR_BYTES;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +45,9 @@ final class Recovery {
   /** Returns whether the replayed part was damaged, in which case a checkpoint should pass it. */
   boolean run() {
     Manifest manifest = parts.manifests().get();
-    // Older checkpoints are read too, so that damage in them refuses the start.
-    byte[] state = null;
-    for (Manifest.Checkpoint checkpoint : manifest.checkpoints()) {
-      state = parts.states().getState(checkpoint.id());
-    }
-    manifest.segments().forEach(this::checkFileSize);
+    Collection<SegmentSummary> segments = parts.manifests().getSegments();
+    byte[] state = parts.states().loadNewestState();
+    segments.forEach(this::checkFileSize);
     if (state != null) {
       replay.onCheckpoint(state);
     }
@@ -58,7 +56,7 @@ final class Recovery {
         .map(FileNames::parseAppendedSegment)
         .filter(FileNames::isBulk)
         .forEach(this::finishBulkSegment);
-    for (SegmentSummary summary : manifest.segments()) {
+    for (SegmentSummary summary : segments) {
       if (files.getOrDefault(summary.formatIndexName(), 0L) < summary.index().fileBytes()) {
         rewriter.repairIndex(summary.id());
       }

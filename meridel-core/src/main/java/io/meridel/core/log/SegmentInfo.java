@@ -25,7 +25,7 @@ public record SegmentInfo(
   static SegmentInfo describe(SegmentSummary summary) {
     return new SegmentInfo(
         summary.id(),
-        summary.fileBytes() + summary.index().fileBytes(),
+        summary.sumFileBytes(),
         summary.index().streams(),
         summary.journalStart(),
         summary.journalEnd(),

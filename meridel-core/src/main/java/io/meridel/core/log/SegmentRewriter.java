@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +160,9 @@ final class SegmentRewriter {
                 parts
                     .manifests()
                     .update(
-                        manifest -> manifest.withSegment(summary.id(), summary.withIndex(index)),
+                        UnaryOperator.identity(),
+                        List.of(summary.withIndex(index)),
+                        List.of(),
                         () -> {
                           observer.onSegmentRewritten(
                               SegmentInfo.describe(summary.withIndex(index)),
@@ -169,12 +172,12 @@ final class SegmentRewriter {
   }
 
   private void commitCompaction(Job job, SegmentSummary old, @Nullable Copied copied) {
-    SegmentSummary compacted = copied == null ? null : copied.summary();
     parts
         .manifests()
         .update(
-            manifest ->
-                manifest.withSegment(old.id(), compacted).advanceJournalStart(old.journalEnd()),
+            manifest -> manifest.advanceJournalStart(old.journalEnd()),
+            copied == null ? List.of() : List.of(copied.summary()),
+            List.of(old.id()),
             () -> {
               if (copied == null) {
                 observer.onSegmentFreed(old.id());

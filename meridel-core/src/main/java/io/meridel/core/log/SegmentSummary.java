@@ -35,6 +35,11 @@ record SegmentSummary(
     return FileNames.formatIndex(id, index.id());
   }
 
+  /** Returns the size of the segment and its index. */
+  long sumFileBytes() {
+    return fileBytes + index.fileBytes();
+  }
+
   /** Returns whether the segment has batches that {@code content} lacks. */
   boolean hasMoreBatches(SegmentContent content) {
     return content.batches().size() < index.batchCount();

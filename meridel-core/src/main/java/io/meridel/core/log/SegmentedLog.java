@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ public final class SegmentedLog implements Log {
     IndexFiles indexFiles = new IndexFiles(blocks, Ids.hashName(config.serverName()));
     CheckpointedIndex index =
         new CheckpointedIndex(indexFiles, config.computeReadCacheBytes(), this::onDamagedIndex);
-    index.update(List.of(), manifest.segments());
+    index.update(List.of(), List.copyOf(manifests.getSegments()));
     tail = new Tail(manifest.replayStart().journalIndex());
     recent = new RecentBatches(config.cacheBytes());
     Catalog catalog = new Catalog(disk, recent, tail, index);
@@ -281,10 +282,10 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void writeCheckpoint(byte[] state, LongConsumer callback) {
+  public void writeCheckpoint(Supplier<byte[]> encoder, LongConsumer callback) {
     bulkWriter.closeUnusedSegments();
     checkpointRequested = false;
-    checkpointer.request(state, callback);
+    checkpointer.request(encoder, callback);
   }
 
   @Override
@@ -409,7 +410,7 @@ public final class SegmentedLog implements Log {
   @Override
   public List<SegmentInfo> listSegments() {
     return Stream.concat(
-            parts.manifests().get().segments().stream()
+            parts.manifests().getSegments().stream()
                 .filter(summary -> tail.findSegment(summary.id()) == null)
                 .map(SegmentInfo::describe),
             tail.getSegments().stream().map(SegmentInfo::describe))
@@ -475,7 +476,12 @@ public final class SegmentedLog implements Log {
 
   @Override
   public byte[] readCheckpoint(long id) {
-    return parts.states().getState(id);
+    return parts.states().readState(id);
+  }
+
+  @Override
+  public void cacheCheckpoint(long id, Consumer<Boolean> callback) {
+    parts.states().cacheState(id, callback);
   }
 
   @Override
@@ -552,7 +558,7 @@ public final class SegmentedLog implements Log {
   private void deleteGarbage() {
     Manifest manifest = parts.manifests().get();
     Map<String, Long> files = disk.listFiles();
-    files.keySet().removeAll(manifest.listFiles().keySet());
+    files.keySet().removeAll(parts.manifests().listFiles().keySet());
     files.remove(FileNames.MANIFEST);
     files
         .keySet()

@@ -230,7 +230,7 @@ public final class RetentionAssembly {
   }
 
   void restore(NodeSnapshot.Retention snapshot) {
-    baselines.restore(snapshot.baseline());
+    baselines.restore(snapshot);
     adoption.resume(snapshot.nextStagedIndex(), snapshot.stagedEndIndex());
   }
 

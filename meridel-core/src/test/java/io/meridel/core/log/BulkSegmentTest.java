@@ -6,7 +6,10 @@ import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Codec;
+import io.meridel.wire.Ids;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -171,14 +174,24 @@ final class BulkSegmentTest {
 
   @Test
   void rewritesAManifestOfVersionOneBeforeTheFirstBulkSegment() {
-    try (Disk.Output output = fixture.disk.open(FileNames.MANIFEST)) {
-      output.write(Integer.BYTES, ByteBuffer.allocate(Integer.BYTES).putInt(0, 1));
-      output.sync();
-    }
+    Manifest manifest = readManifest().manifest();
+    byte[] payload =
+        Codec.derive(ManifestFile.Version1.class)
+            .encode(
+                new ManifestFile.Version1(
+                    manifest.owner(), manifest.replayStart(), 0, List.of(), List.of()));
+    ByteBuffer block =
+        new BlockFiles(fixture.disk, Ids.NONE)
+            .encodeBlock(FileNames.MANIFEST, Long.BYTES, ByteBuffer.wrap(payload));
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + block.remaining());
+    bytes.put("MRDL".getBytes(StandardCharsets.US_ASCII)).putInt(1).put(block).flip();
+    fixture.disk.deleteFile(FileNames.MANIFEST);
+    BlockFiles.writeFile(fixture.disk, FileNames.MANIFEST, bytes);
+    fixture.disk.syncDirectory();
     fixture.restart();
     appendBacklog(1);
     assertThat(listBulkFiles()).isEmpty();
-    assertThat(Manifest.isOutdated(fixture.disk)).isFalse();
+    assertThat(readManifest().file().isOutdated()).isFalse();
     appendBacklog(1);
     assertThat(listBulkFiles()).hasSize(1);
   }
@@ -232,5 +245,9 @@ final class BulkSegmentTest {
 
   private static String getFileName(BatchLocation location) {
     return FileNames.formatSegment(location.segment(), 0);
+  }
+
+  private ManifestFile.Content readManifest() {
+    return ManifestFile.read(fixture.disk, fixture.disk.readContent(FileNames.MANIFEST).limit());
   }
 }

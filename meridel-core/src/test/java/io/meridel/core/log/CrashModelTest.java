@@ -176,7 +176,8 @@ final class CrashModelTest {
     int index = snapshots.size();
     snapshots.add(new Snapshot(appended.size(), Map.copyOf(marks)));
     fixture.log.writeCheckpoint(
-        ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), _ -> durableSnapshot = index);
+        () -> ByteBuffer.allocate(Integer.BYTES).putInt(index).array(),
+        _ -> durableSnapshot = index);
   }
 
   private void retainCheckpoint() {

@@ -53,7 +53,7 @@ final class LogBudgetTest {
     fixture.drainEvents();
     List<Long> ids = new ArrayList<>();
 
-    log.writeCheckpoint(new byte[8 * LogFixture.SEGMENT_BYTES], ids::add);
+    log.writeCheckpoint(() -> new byte[8 * LogFixture.SEGMENT_BYTES], ids::add);
 
     fixture.runUntil(
         () -> {

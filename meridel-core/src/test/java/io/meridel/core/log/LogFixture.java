@@ -122,7 +122,7 @@ public final class LogFixture implements Log.Replay, Log.Listener {
 
   long writeCheckpoint(byte[] state) {
     List<Long> ids = new ArrayList<>();
-    log.writeCheckpoint(state, ids::add);
+    log.writeCheckpoint(() -> state, ids::add);
     runUntil(() -> !ids.isEmpty());
     return ids.getFirst();
   }

@@ -24,7 +24,7 @@ final class MarkTableTest {
           .isEqualTo(expected.getOrDefault(id, 0L));
       expected.merge(id, sequence, Math::max);
       if (fixture.random.nextInt(100) == 0) {
-        fixture.log.writeCheckpoint(new byte[1], _ -> {});
+        fixture.log.writeCheckpoint(() -> new byte[1], _ -> {});
       }
       fixture.runFor(fixture.random.nextInt(40));
     }

@@ -287,7 +287,7 @@ final class SegmentedLogTest {
     fixture.log.appendBatch(createBatch(nextSequence++));
     fixture.log.appendJournal(fixture.createBytes(200));
     if (fixture.log.isCheckpointDue()) {
-      fixture.log.writeCheckpoint(new byte[100], _ -> {});
+      fixture.log.writeCheckpoint(() -> new byte[100], _ -> {});
     }
     fixture.drainEvents();
   }

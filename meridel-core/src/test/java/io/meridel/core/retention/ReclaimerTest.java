@@ -141,7 +141,7 @@ final class ReclaimerTest {
       }
       stream.advanceBaseline(stable ? stream.getDeliveryAppended() : 0);
       boolean[] checkpointed = {false};
-      fixture.log.writeCheckpoint(new byte[0], _ -> checkpointed[0] = true);
+      fixture.log.writeCheckpoint(() -> new byte[0], _ -> checkpointed[0] = true);
       for (int cycle = 0; cycle < 32 || !checkpointed[0] || !parts.ledger.isExact(); cycle++) {
         fixture.drainEvents();
         parts.syncQueue.runDue();

@@ -41,7 +41,7 @@ final class BacklogBenchmark {
     for (long bytes = 0; bytes < byteCount; bytes += BATCHES_PER_CYCLE * BATCH_BYTES) {
       appendBatches();
       if (log.isCheckpointDue()) {
-        log.writeCheckpoint(new byte[4096], _ -> {});
+        log.writeCheckpoint(() -> new byte[4096], _ -> {});
       }
       freeSegment();
       fixture.runUntil(this::runCycle);

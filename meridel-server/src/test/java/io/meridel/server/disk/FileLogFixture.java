@@ -78,7 +78,7 @@ final class FileLogFixture implements Log.Replay, Log.Listener, AutoCloseable {
 
   void writeCheckpoint() throws InterruptedException {
     List<Long> ids = new ArrayList<>();
-    log.writeCheckpoint(new byte[100], ids::add);
+    log.writeCheckpoint(() -> new byte[100], ids::add);
     runUntil(() -> !ids.isEmpty());
   }
 

@@ -200,7 +200,7 @@ final class LogBenchmark {
         log.appendBatch(FileLogFixture.createBatch(1, sequence, ring.slice(offset, batchBytes)));
         log.commit();
         if (log.isCheckpointDue()) {
-          log.writeCheckpoint(new byte[4096], _ -> {});
+          log.writeCheckpoint(() -> new byte[4096], _ -> {});
         }
         freeSegment();
         fixture.runUntil(
