@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -228,8 +229,13 @@ public final class Baselines implements BaselineCoverage {
 
   /** Starts a checkpoint now. None may be in progress. */
   public void writeCheckpoint() {
-    retainCheckpoints();
     NodeSnapshot snapshot = snapshotSupplier.get();
+    long messageCount = snapshot.counts().appendedCount();
+    boolean isCandidate = snapshot.retention().hasAllMarks();
+    if (isCandidate) {
+      removeSurplusCandidates(messageCount);
+    }
+    retainCheckpoints();
     List<Runnable> waiters = List.copyOf(checkpointWaiters);
     checkpointWaiters.clear();
     requested = false;
@@ -243,9 +249,8 @@ public final class Baselines implements BaselineCoverage {
         id -> {
           busy = false;
           checkpointBytes = log.readCheckpoint(id).length;
-          if (snapshot.retention().hasAllMarks()) {
-            addCandidate(
-                new Candidate(id, captured, capturedAt, snapshot.counts().appendedCount()));
+          if (isCandidate) {
+            addCandidate(new Candidate(id, captured, capturedAt, messageCount));
           }
           waiters.forEach(Runnable::run);
         });
@@ -266,27 +271,31 @@ public final class Baselines implements BaselineCoverage {
         "checkpoint " + Ids.format(id) + " is damaged; a later one becomes the baseline instead");
   }
 
-  /**
-   * Keeps the candidates evenly spaced, so that trimming follows stability through a long backlog.
-   */
   private void addCandidate(Candidate candidate) {
     candidates.add(candidate);
+    retainedIdsOutdated = true;
+  }
+
+  /**
+   * Makes space for a candidate at {@code messageCount} before its file exists. The others stay
+   * evenly spaced, so that trimming follows stability through a long backlog.
+   */
+  private void removeSurplusCandidates(long messageCount) {
     long maxCount =
         Math.clamp(
             log.getBudgetBytes() / CANDIDATE_BUDGET_DIVISOR / checkpointBytes, 2, MAX_CANDIDATES);
-    while (candidates.size() > maxCount) {
+    IntToLongFunction countAt =
+        index -> index < candidates.size() ? candidates.get(index).messageCount() : messageCount;
+    while (candidates.size() >= maxCount) {
       int closest =
-          IntStream.range(1, candidates.size() - 1)
+          IntStream.range(1, candidates.size())
               .boxed()
               .min(
                   Comparator.comparingLong(
-                      index ->
-                          candidates.get(index + 1).messageCount()
-                              - candidates.get(index - 1).messageCount()))
+                      index -> countAt.applyAsLong(index + 1) - countAt.applyAsLong(index - 1)))
               .orElseThrow();
       candidates.remove(closest);
     }
-    retainedIdsOutdated = true;
   }
 
   /**
