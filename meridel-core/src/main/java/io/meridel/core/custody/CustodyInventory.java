@@ -142,9 +142,10 @@ final class CustodyInventory implements Custody.Listener {
       scanning = true;
       SegmentInfo segment = unscannedSegments.element();
       if (segment.checkpointed()) {
-        log.readBatchLocations(segment.id(), this::finishSegment);
+        // A segment that has been merged into another one has no index.
+        log.readBatchLocations(segment.id(), batches -> finishSegment(batches.isEmpty() ? log.listBatches(segment) : batches));
       } else {
-        finishSegment(log.listBatches(segment.id()));
+        finishSegment(log.listBatches(segment));
       }
     }
     scanSynced();

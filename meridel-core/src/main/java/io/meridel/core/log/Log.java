@@ -7,6 +7,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -201,6 +202,18 @@ public interface Log extends BatchReads, StreamArchive {
   /** Reads the index of {@code segment} synchronously. Returns its batches in append order. */
   List<BatchLocation> listBatches(long segment);
 
+  /**
+   * Like {@link #listBatches(long)}, for an earlier result of {@link #listSegments}. If a merge has
+   * moved the segment's batches since, this returns them at their new locations, among others.
+   */
+  default List<BatchLocation> listBatches(SegmentInfo segment) {
+    List<BatchLocation> batches = new ArrayList<>(listBatches(segment.id()));
+    if (batches.isEmpty()) {
+      segment.streams().forEach(range -> forEachBatch(range, batches::add));
+    }
+    return batches;
+  }
+
   /** Reads the batches of a checkpointed segment in the background, in no particular order. */
   void readBatchLocations(long segment, Consumer<List<BatchLocation>> callback);
 
@@ -218,7 +231,15 @@ public interface Log extends BatchReads, StreamArchive {
    * <p>{@code callback} gets false, and the segment stays as it is, if a kept batch cannot be read
    * and the log has no other copy of it.
    */
-  void compactSegment(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback);
+  default void compactSegment(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
+    compactSegments(List.of(segment), keep, callback);
+  }
+
+  /**
+   * Like {@link #compactSegment}, and merges the kept batches of all {@code segments} into the last
+   * one. They are in the order of {@link SegmentInfo#journalEnd}.
+   */
+  void compactSegments(List<Long> segments, Predicate<BatchLocation> keep, Consumer<Boolean> callback);
 
   /** Returns the ids of the retained checkpoints and the newest one, ascending. */
   List<Long> listCheckpoints();

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A summary of one segment.
  *
- * @param id survives compaction
+ * @param id survives compaction. A merge keeps that of its last input.
  * @param streams the lowest and highest sequence numbers of each stream; there may be gaps
  * @param sizeBytes the size of the segment's files
  * @param journalStart the index of the first journal record, equal to {@code journalEnd} if none

@@ -1,7 +1,6 @@
 package io.meridel.core.log;
 
 import io.meridel.core.stream.StreamRange;
-import io.meridel.wire.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,13 +11,12 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts and frees checkpointed segments, and rewrites their damaged indexes. Each job writes new
- * files and then replaces the manifest. The jobs of one segment run in order.
+ * Compacts, merges and frees checkpointed segments, and rewrites their damaged indexes. Each job writes new
+ * files and then updates the manifest. The jobs of one segment run in order.
  *
  * <p>Invariant: a file is replaced only when each kept batch is in the new file or synced in
  * another segment. A read that has failed may succeed later, whatever the kind of failure.
@@ -32,10 +30,7 @@ final class SegmentRewriter {
 
   /** {@code keep} is null for a job that only rewrites a damaged index. */
   private record Job(
-      long segment, @Nullable Predicate<BatchLocation> keep, Consumer<Boolean> callback) {}
-
-  private record Copied(
-      SegmentSummary summary, List<BatchLocation> batches, List<BatchLocation> damaged) {}
+      List<Long> segments, @Nullable Predicate<BatchLocation> keep, Consumer<Boolean> callback) {}
 
   SegmentRewriter(LogParts parts, SegmentAllocator allocator) {
     this.parts = parts;
@@ -46,31 +41,38 @@ final class SegmentRewriter {
     this.observer = observer;
   }
 
-  void compact(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
-    if (parts.tail().findSegment(segment) != null) {
-      throw new IllegalArgumentException("no checkpoint has passed segment " + segment);
+  /** See {@link Log#compactSegments}. */
+  void compact(List<Long> segments, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
+    for (long segment : segments) {
+      if (parts.tail().findSegment(segment) != null) {
+        throw new IllegalArgumentException("no checkpoint has passed segment " + segment);
+      }
     }
-    enqueue(new Job(segment, keep, callback));
+    enqueue(new Job(segments, keep, callback));
   }
 
   /** The index of an unsealed segment is left to the next checkpoint. */
   void repairIndex(long segment) {
     if (parts.getCheckpointedSummary(segment) != null && !jobsBySegment.containsKey(segment)) {
-      enqueue(new Job(segment, null, _ -> {}));
+      enqueue(new Job(List.of(segment), null, _ -> {}));
     }
   }
 
   private void enqueue(Job job) {
-    Deque<Job> jobs = jobsBySegment.computeIfAbsent(job.segment(), _ -> new ArrayDeque<>());
-    jobs.add(job);
-    if (jobs.size() == 1) {
-      start(job);
+    for (long segment : job.segments()) {
+      jobsBySegment.computeIfAbsent(segment, _ -> new ArrayDeque<>()).add(job);
     }
+    startIfFirst(job);
   }
 
-  private void start(Job job) {
-    SegmentSummary summary = parts.index().getSummary(job.segment());
-    if (summary == null) {
+  @SuppressWarnings("ReferenceEquality") // Equal jobs can wait in one queue.
+  private void startIfFirst(Job job) {
+    if (job.segments().stream().anyMatch(segment -> getJobs(segment).element() != job)) {
+      return;
+    }
+    List<SegmentSummary> sources =
+        job.segments().stream().map(parts.index()::getSummary).filter(Objects::nonNull).toList();
+    if (sources.isEmpty()) {
       parts.disk().schedule(0, () -> finish(job, true));
       return;
     }
@@ -79,49 +81,65 @@ final class SegmentRewriter {
         .disk()
         .submit(
             Disk.Queue.CLEANING,
-            () -> parts.indexFiles().load(summary),
-            loaded -> rewrite(job, summary, loaded));
+            () -> sources.stream().map(parts.indexFiles()::load).toList(),
+            indexes -> rewrite(job, sources, indexes));
   }
 
-  private void rewrite(Job job, SegmentSummary summary, IndexFiles.Loaded loaded) {
-    SegmentContent content = loaded.content();
+  private void rewrite(Job job, List<SegmentSummary> sources, List<IndexFiles.Loaded> indexes) {
     Predicate<BatchLocation> keep = Objects.requireNonNullElse(job.keep(), _ -> true);
-    List<StreamRange> unlisted = parts.catalog().checkRebuiltIndex(summary, content);
+    List<BatchLocation> unlisted = new ArrayList<>();
+    List<BatchLocation> batches = new ArrayList<>();
+    for (int index = 0; index < sources.size(); index++) {
+      SegmentSummary source = sources.get(index);
+      SegmentContent content = indexes.get(index).content();
+      parts
+          .catalog()
+          .checkRebuiltIndex(source, content)
+          .forEach(range -> unlisted.add(describeGap(source, range)));
+      batches.addAll(content.batches());
+    }
     parts.catalog().reportFindings();
-    List<BatchLocation> kept = content.batches().stream().filter(keep).toList();
+    List<BatchLocation> intact = new ArrayList<>();
+    List<BatchLocation> damaged = new ArrayList<>();
+    batches.stream()
+        .filter(keep)
+        .forEach(batch -> (parts.catalog().isDamaged(batch) ? damaged : intact).add(batch));
     boolean compactedAlready =
-        summary.compactionId() != 0
-            && !kept.isEmpty()
-            && kept.size() == content.batches().size()
-            && kept.stream().noneMatch(parts.catalog()::isDamaged);
+        sources.size() == 1
+            && sources.getFirst().compactionId() != 0
+            && !intact.isEmpty()
+            && intact.size() == batches.size();
     boolean copies = job.keep() != null && !compactedAlready;
-    if (!haveOtherCopies(unlisted.stream().map(range -> describeGap(summary, range)).filter(keep))
-        || (copies && !haveOtherCopies(kept.stream().filter(parts.catalog()::isDamaged)))) {
+    if (!haveOtherCopies(unlisted.stream().filter(keep))
+        || (copies && !haveOtherCopies(damaged.stream()))) {
       finish(job, false);
     } else if (!copies) {
-      rewriteIndex(job, summary, loaded);
-    } else if (kept.isEmpty()) {
-      commitCompaction(job, summary, null);
+      rewriteIndex(job, sources.getFirst(), indexes.getFirst());
+    } else if (intact.isEmpty() && damaged.isEmpty()) {
+      commitCompaction(job, sources, null);
     } else {
       long fileId = parts.manifests().allocateFileId();
-      Map<Boolean, List<BatchLocation>> byDamage =
-          kept.stream().collect(Collectors.partitioningBy(parts.catalog()::isDamaged));
-      List<BatchLocation> intact = Objects.requireNonNull(byDamage.get(false));
-      List<BatchLocation> replaced = Objects.requireNonNull(byDamage.get(true));
+      SegmentCopier copier = new SegmentCopier(parts.disk(), parts.indexFiles());
       parts
           .tasks()
           .submit(
               Disk.Queue.BULK,
-              () -> copyBatches(summary, intact, replaced, fileId),
-              copied -> finishCopy(job, summary, copied));
+              () -> copier.copyBatches(sources, intact, fileId),
+              copied -> finishCopy(job, sources, damaged, copied));
     }
   }
 
-  private void finishCopy(Job job, SegmentSummary old, Copied copied) {
-    copied.damaged().forEach(parts.catalog()::markDamaged);
+  /** The new file lacks the batches in {@code omitted}, which were known to be damaged. */
+  private void finishCopy(
+      Job job,
+      List<SegmentSummary> sources,
+      List<BatchLocation> omitted,
+      SegmentCopier.Result copied) {
+    List<BatchLocation> damaged = Stream.concat(omitted.stream(), copied.damaged().stream()).toList();
+    damaged.forEach(parts.catalog()::markDamaged);
     parts.catalog().reportFindings();
-    if (haveOtherCopies(copied.damaged().stream())) {
-      commitCompaction(job, old, copied);
+    if (haveOtherCopies(damaged.stream())) {
+      commitCompaction(job, sources, copied);
       return;
     }
     SegmentSummary unused = copied.summary();
@@ -171,17 +189,21 @@ final class SegmentRewriter {
                         }));
   }
 
-  private void commitCompaction(Job job, SegmentSummary old, @Nullable Copied copied) {
+  private void commitCompaction(
+      Job job, List<SegmentSummary> sources, SegmentCopier.@Nullable Result copied) {
+    List<Long> sourceIds = sources.stream().map(SegmentSummary::id).toList();
+    long journalEnd = sources.stream().mapToLong(SegmentSummary::journalEnd).max().orElseThrow();
     parts
         .manifests()
         .update(
-            manifest -> manifest.advanceJournalStart(old.journalEnd()),
+            manifest -> manifest.advanceJournalStart(journalEnd),
             copied == null ? List.of() : List.of(copied.summary()),
-            List.of(old.id()),
+            sourceIds,
             () -> {
-              if (copied == null) {
-                observer.onSegmentFreed(old.id());
-              } else {
+              sourceIds.stream()
+                  .filter(id -> copied == null || id != copied.summary().id())
+                  .forEach(observer::onSegmentFreed);
+              if (copied != null) {
                 observer.onSegmentRewritten(
                     SegmentInfo.describe(copied.summary()), copied.batches());
               }
@@ -190,69 +212,19 @@ final class SegmentRewriter {
   }
 
   private void finish(Job job, boolean completed) {
-    Deque<Job> jobs = Objects.requireNonNull(jobsBySegment.get(job.segment()));
-    jobs.remove();
-    if (jobs.isEmpty()) {
-      jobsBySegment.remove(job.segment());
-    } else {
-      start(jobs.element());
+    for (long segment : job.segments()) {
+      Deque<Job> jobs = getJobs(segment);
+      jobs.remove();
+      if (jobs.isEmpty()) {
+        jobsBySegment.remove(segment);
+      } else {
+        startIfFirst(jobs.element());
+      }
     }
     job.callback().accept(completed);
   }
 
-  /**
-   * Verifies each batch on the way, so that damage is not copied. The file has no space for those
-   * in {@code replaced}, which are known to be damaged.
-   */
-  private Copied copyBatches(
-      SegmentSummary old, List<BatchLocation> kept, List<BatchLocation> replaced, long fileId) {
-    Disk disk = parts.disk();
-    SegmentFile file = SegmentFile.of(parts.getBlocks().diskId(), old.id(), fileId);
-    int fileBytes =
-        2 * RecordHeader.BYTES
-            + kept.stream()
-                .mapToInt(batch -> RecordHeader.computeRecordBytes(batch.length()))
-                .sum();
-    SegmentContent content = SegmentContent.createEmpty();
-    List<BatchLocation> damaged = new ArrayList<>(replaced);
-    String source = old.formatFileName();
-    int offset = RecordHeader.BYTES;
-    try (Disk.Output output = disk.open(file.name())) {
-      output.allocate(fileBytes);
-      output.write(0, RecordHeader.createOpen(fileBytes).encode(file, 0));
-      for (BatchLocation location : kept) {
-        Batch batch = StoredBatches.readBatch(disk, source, location);
-        if (batch == null) {
-          damaged.add(location);
-          continue;
-        }
-        output.write(
-            offset, RecordHeader.createBatch(batch, 0, old.journalEnd()).encode(file, offset));
-        output.write(offset + RecordHeader.BYTES, batch.bytes().getView());
-        batch.bytes().release();
-        content.batches().add(moveLocation(location, offset + RecordHeader.BYTES));
-        offset += RecordHeader.computeRecordBytes(location.length());
-      }
-      RecordHeader seal = RecordHeader.createTrailer(RecordHeader.SEAL, 0, old.journalEnd());
-      output.write(offset, seal.encode(file, offset));
-      output.sync();
-    }
-    SegmentSummary.Index index = parts.indexFiles().create(disk, old.id(), fileId, content);
-    return new Copied(
-        new SegmentSummary(
-            old.id(), fileId, fileBytes, offset, old.journalEnd(), old.journalEnd(), index),
-        content.batches(),
-        damaged);
-  }
-
-  private static BatchLocation moveLocation(BatchLocation old, long offset) {
-    return new BatchLocation(
-        old.stream(),
-        old.firstSequence(),
-        old.lastSequence(),
-        old.segment(),
-        offset,
-        old.length(),
-        old.custodian());
+  private Deque<Job> getJobs(long segment) {
+    return Objects.requireNonNull(jobsBySegment.get(segment));
   }
 }

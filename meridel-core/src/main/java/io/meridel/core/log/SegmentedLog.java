@@ -459,9 +459,9 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void compactSegment(
-      long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
-    rewriter.compact(segment, keep, callback);
+  public void compactSegments(
+      List<Long> segments, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
+    rewriter.compact(segments, keep, callback);
   }
 
   @Override

@@ -194,7 +194,7 @@ public final class CustodyTransfer {
 
   private void scan() {
     if (unscannedBatches.isEmpty() && !unscannedSegments.isEmpty()) {
-      log.listBatches(unscannedSegments.remove().id()).stream()
+      log.listBatches(unscannedSegments.remove()).stream()
           .sorted(
               Comparator.comparingLong(BatchLocation::stream)
                   .thenComparingLong(BatchLocation::firstSequence))

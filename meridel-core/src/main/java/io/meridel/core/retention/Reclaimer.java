@@ -4,6 +4,7 @@ import io.meridel.core.log.Log;
 import io.meridel.core.retention.KeepRule.Need;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the log's headroom free. It compacts the segments below the history floor that free more
  * than they copy, and raises the floor when there is none. Only with the floor at its limit and
- * most of the headroom gone does it copy more than it frees, and drop third copies.
+ * most of the headroom gone does it copy more than it frees, and drop third copies. It also merges
+ * the small segments that compactions leave.
  */
 public final class Reclaimer {
   private static final int MAX_COMPACTIONS = 16;
@@ -41,6 +43,7 @@ public final class Reclaimer {
   private final NavigableMap<Long, Retry> retriesBySegment = new TreeMap<>();
   private long pinIndex = Long.MAX_VALUE;
   private int compactionCount;
+  private boolean merging;
 
   /** The free bytes that the compactions in progress will add. */
   private long pendingBytes;
@@ -112,6 +115,7 @@ public final class Reclaimer {
     segments.setBoundaries(Math.min(floor.getIndex(), stagingIndex), pinIndex);
     retryBlockedSegment();
     startCleaning(limitIndex, stagingIndex);
+    startMerge();
     budget.setExhausted(
         isStalled() && !trimmer.trimBelowMinimum(Math.min(limitIndex.getAsLong(), stagingIndex)));
     log.setSpaceExpected(compactionCount > 0 || trimmer.isTrimming() || !ledger.isCurrent());
@@ -145,6 +149,19 @@ public final class Reclaimer {
       if (segment == null || !(cheap || isCostJustified(segment)) || !tryStart(segment, cheap)) {
         return;
       }
+    }
+  }
+
+  /** A merge frees little, so one runs at a time, and only in space that is free. */
+  private void startMerge() {
+    List<SegmentUsage> inputs =
+        merging ? List.of() : segments.findMergeInputs(budget.getUnitBytes() / 2);
+    long copiedBytes = inputs.stream().mapToLong(segment -> segment.sizeBytes).sum();
+    if (!inputs.isEmpty()
+        && budget.getFreeBytes() > copiedBytes + watermarks.getMinFreeBytes()
+        && canCopy(copiedBytes)) {
+      merging = true;
+      startCompaction(inputs, true, copiedBytes, copiedBytes);
     }
   }
 
@@ -212,27 +229,38 @@ public final class Reclaimer {
     if (copiedBytes > 0 && !canCopy(copiedBytes)) {
       return false;
     }
-    long returnedBytes = copiedBytes + segment.getFreeableBytes();
+    startCompaction(
+        List.of(segment), keepsThirdCopies, copiedBytes, copiedBytes + segment.getFreeableBytes());
+    return true;
+  }
+
+  private void startCompaction(
+      List<SegmentUsage> inputs, boolean keepsThirdCopies, long copiedBytes, long returnedBytes) {
     compactionCount++;
     pendingBytes += returnedBytes;
     budget.addCopiedBytes(copiedBytes);
-    segments.setCompacting(segment, true);
-    log.compactSegment(
-        segment.id,
+    inputs.forEach(segment -> segments.setCompacting(segment, true));
+    List<Long> ids = inputs.stream().map(segment -> segment.id).toList();
+    log.compactSegments(
+        ids,
         location -> keepRule.isKept(location, keepsThirdCopies),
         completed -> {
           compactionCount--;
+          merging &= ids.size() == 1;
           pendingBytes -= returnedBytes;
           budget.addCopiedBytes(-copiedBytes);
-          SegmentUsage rewritten = segments.find(segment.id);
-          if (rewritten != null) {
-            segments.setCompacting(rewritten, false);
-            segments.setBlocked(rewritten, !completed);
-          }
-          retriesBySegment.compute(
-              segment.id, (_, previous) -> completed ? null : computeRetry(previous));
+          ids.forEach(id -> finishCompaction(id, completed));
         });
-    return true;
+  }
+
+  /** The inputs of a failed merge are retried one by one, so only a damaged one stays blocked. */
+  private void finishCompaction(long segment, boolean completed) {
+    SegmentUsage rewritten = segments.find(segment);
+    if (rewritten != null) {
+      segments.setCompacting(rewritten, false);
+      segments.setBlocked(rewritten, !completed);
+    }
+    retriesBySegment.compute(segment, (_, previous) -> completed ? null : computeRetry(previous));
   }
 
   /** The log keeps back the space of one copy. Further ones take free bytes. */

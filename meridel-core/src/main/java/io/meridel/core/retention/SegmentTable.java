@@ -26,6 +26,7 @@ public final class SegmentTable {
 
   private final NavigableSet<SegmentUsage> cheapCandidates = createCandidateSet();
   private final NavigableSet<SegmentUsage> costlyCandidates = createCandidateSet();
+  private final SegmentMergePolicy mergePolicy = new SegmentMergePolicy(byJournalEnd);
 
   private long floorIndex;
   private long pinIndex = Long.MAX_VALUE;
@@ -95,6 +96,11 @@ public final class SegmentTable {
     return costlyCandidates.isEmpty() ? null : costlyCandidates.first();
   }
 
+  /** See {@link SegmentMergePolicy#findInputs}. */
+  List<SegmentUsage> findMergeInputs(long maxBytes) {
+    return mergePolicy.findInputs(maxBytes);
+  }
+
   /** Returns the segments that have journal records from {@code index} on, oldest first. */
   Iterable<SegmentUsage> listSegmentsAfter(long index) {
     return byJournalEnd.tailSet(createUpperBound(index), false);
@@ -116,6 +122,7 @@ public final class SegmentTable {
     if (usage != null) {
       exclude(usage);
       byJournalEnd.remove(usage);
+      mergePolicy.remove(usage);
       totals.subtract(usage.batches);
     }
   }
@@ -133,6 +140,7 @@ public final class SegmentTable {
     segment.describe(info);
     if (isListed(segment)) {
       byJournalEnd.add(segment);
+      mergePolicy.markChanged(segment);
       include(segment);
     }
   }
@@ -156,6 +164,7 @@ public final class SegmentTable {
   void setBlocked(SegmentUsage segment, boolean blocked) {
     exclude(segment);
     segment.blocked = blocked;
+    mergePolicy.markChanged(segment);
     include(segment);
   }
 

@@ -35,6 +35,7 @@ final class CrashModelTest {
   private final Deque<Batch> queuedBacklog = new ArrayDeque<>();
   private final Set<Long> droppableBatches = new HashSet<>();
   private final Set<Long> droppedBatches = new HashSet<>();
+  private final Set<Long> mergingSegments = new HashSet<>();
   private final Map<ProducerId, Long> marks = new HashMap<>();
   private final List<Snapshot> snapshots = new ArrayList<>();
 
@@ -98,7 +99,7 @@ final class CrashModelTest {
     } else if (choice < 185 && !appended.isEmpty()) {
       verifyRecord(appended.get(random.nextInt(appended.size())));
     } else if (choice < 192) {
-      compactSegment();
+      compactSegments();
     } else if (choice < 195) {
       boolean full = random.nextInt(6) == 0;
       fixture.disk.setCapacity(full ? fixture.disk.getUsedBytes() + 2_000 : Long.MAX_VALUE);
@@ -197,28 +198,39 @@ final class CrashModelTest {
     }
   }
 
-  private void compactSegment() {
+  /** Compacts one segment, or merges up to four neighbours. */
+  private void compactSegments() {
     List<SegmentInfo> segments =
-        fixture.log.listSegments().stream().filter(SegmentInfo::checkpointed).toList();
+        fixture.log.listSegments().stream()
+            .filter(segment -> segment.checkpointed() && !mergingSegments.contains(segment.id()))
+            .toList();
     if (segments.isEmpty()) {
       return;
     }
-    SegmentInfo segment = segments.get(random.nextInt(segments.size()));
+    int first = random.nextInt(segments.size());
+    int count = random.nextInt(3) == 0 ? 2 + random.nextInt(3) : 1;
+    List<SegmentInfo> inputs = segments.subList(first, Math.min(segments.size(), first + count));
+    List<Long> ids = inputs.stream().map(SegmentInfo::id).toList();
     boolean free = random.nextBoolean();
     Set<Long> dropped = new HashSet<>();
-    for (BatchLocation location : fixture.log.listBatches(segment.id())) {
-      assertThat(location.custodian()).isEqualTo(location.firstSequence() % 2 == 0);
-      if (free || random.nextBoolean()) {
-        dropped.add(location.firstSequence());
+    for (long id : ids) {
+      for (BatchLocation location : fixture.log.listBatches(id)) {
+        assertThat(location.custodian()).isEqualTo(location.firstSequence() % 2 == 0);
+        if (free || random.nextBoolean()) {
+          dropped.add(location.firstSequence());
+        }
       }
     }
     droppableBatches.addAll(dropped);
-    fixture.log.compactSegment(
-        segment.id(),
+    List<Long> mergedIds = ids.size() > 1 ? ids : List.of();
+    mergingSegments.addAll(mergedIds);
+    fixture.log.compactSegments(
+        ids,
         location -> !dropped.contains(location.firstSequence()),
         _ -> {
+          mergedIds.forEach(mergingSegments::remove);
           droppedBatches.addAll(dropped);
-          journalStart = Math.max(journalStart, segment.journalEnd());
+          journalStart = Math.max(journalStart, inputs.getLast().journalEnd());
         });
   }
 
@@ -269,6 +281,7 @@ final class CrashModelTest {
           .isNull();
     }
     queuedBacklog.clear();
+    mergingSegments.clear();
     marks.clear();
     marks.putAll(getRecoveredSnapshot().marks());
     verifyCheckpoints();

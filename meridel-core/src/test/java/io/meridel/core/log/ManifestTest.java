@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,62 @@ final class ManifestTest {
                 verifyBatches(fixture, 2);
               });
         });
+  }
+
+  @Test
+  void crashAtEachStepOfAMergeLosesNothing() {
+    List<Long> ids = compactFirstSegments(4);
+    int segmentCount = original.log.listSegments().size();
+    repeatUntilReplaced(
+        _ ->
+            crashAtEachStep(
+                (fixture, callback) ->
+                    fixture.log.compactSegments(ids, _ -> true, _ -> callback.run()),
+                (fixture, completed) -> {
+                  assertThat(fixture.log.listSegments().size())
+                      .isIn(segmentCount - 3, completed ? segmentCount - 3 : segmentCount);
+                  assertThat(fixture.listFiles(".index")).hasSameSizeAs(fixture.log.listSegments());
+                  verifyBatches(fixture, 2);
+                }));
+  }
+
+  @Test
+  void mergeKeepsItsInputsIfABatchIsUnreadable() {
+    List<Long> ids = compactFirstSegments(3);
+    BatchLocation damaged = original.log.listBatches(ids.get(1)).getFirst();
+    String prefix = Ids.format(ids.get(1));
+    String name =
+        original.listFiles(".segment").stream()
+            .filter(file -> file.startsWith(prefix))
+            .findFirst()
+            .orElseThrow();
+    Set<String> files = Set.copyOf(original.disk.listFiles().keySet());
+    original.disk.flipBit(name, damaged.offset() + 500, 0);
+    List<Boolean> results = new ArrayList<>();
+
+    original.log.compactSegments(ids, _ -> true, results::add);
+    original.drainEvents();
+
+    assertThat(results).containsExactly(false);
+    assertThat(original.damagedRanges).containsExactly(damaged.getRange());
+    assertThat(original.disk.listFiles().keySet()).isEqualTo(files);
+  }
+
+  /** The hand-over of custody lists the segments once, and reads them one after another. */
+  @Test
+  void earlierListingFindsTheBatchesThatAMergeHasMoved() {
+    List<Long> ids = compactFirstSegments(3);
+    SegmentInfo listed = original.log.listSegments().getFirst();
+    List<BatchLocation> batches = original.log.listBatches(listed);
+
+    original.log.compactSegments(ids, _ -> true, _ -> {});
+    original.drainEvents();
+
+    assertThat(original.log.listBatches(listed))
+        .allMatch(batch -> batch.segment() == ids.getLast())
+        .map(BatchLocation::getRange)
+        .containsExactlyInAnyOrderElementsOf(
+            batches.stream().map(BatchLocation::getRange).toList());
   }
 
   @Test
@@ -109,9 +166,24 @@ final class ManifestTest {
     assertThat(original.log.readCheckpoint(ids.get(3))).containsExactly(3);
   }
 
+  /** Keeps the batches with odd sequence numbers, and returns the ids of the segments. */
+  private List<Long> compactFirstSegments(int count) {
+    List<Long> ids = original.log.listSegments().stream().limit(count).map(SegmentInfo::id).toList();
+    for (long id : ids) {
+      original.log.compactSegment(id, batch -> batch.firstSequence() % 2 == 1, _ -> {});
+    }
+    original.drainEvents();
+    return ids;
+  }
+
   /** Covers appends at each length of the manifest, and the update that replaces its file. */
   private void repeatUntilReplaced(Consumer<Integer> test) {
     long previousBytes = 0;
+    while (getManifestBytes(original) > previousBytes) {
+      previousBytes = getManifestBytes(original);
+      original.writeCheckpoint(new byte[] {1});
+    }
+    previousBytes = 0;
     int round = 0;
     for (; getManifestBytes(original) > previousBytes; round++) {
       test.accept(round);
