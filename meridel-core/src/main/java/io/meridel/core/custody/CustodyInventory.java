@@ -143,7 +143,9 @@ final class CustodyInventory implements Custody.Listener {
       SegmentInfo segment = unscannedSegments.element();
       if (segment.checkpointed()) {
         // A segment that has been merged into another one has no index.
-        log.readBatchLocations(segment.id(), batches -> finishSegment(batches.isEmpty() ? log.listBatches(segment) : batches));
+        log.readBatchLocations(
+            segment.id(),
+            batches -> finishSegment(batches.isEmpty() ? log.listBatches(segment) : batches));
       } else {
         finishSegment(log.listBatches(segment));
       }

@@ -231,7 +231,8 @@ public interface Log extends BatchReads, StreamArchive {
    * <p>{@code callback} gets false, and the segment stays as it is, if a kept batch cannot be read
    * and the log has no other copy of it.
    */
-  default void compactSegment(long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
+  default void compactSegment(
+      long segment, Predicate<BatchLocation> keep, Consumer<Boolean> callback) {
     compactSegments(List.of(segment), keep, callback);
   }
 
@@ -239,7 +240,8 @@ public interface Log extends BatchReads, StreamArchive {
    * Like {@link #compactSegment}, and merges the kept batches of all {@code segments} into the last
    * one. They are in the order of {@link SegmentInfo#journalEnd}.
    */
-  void compactSegments(List<Long> segments, Predicate<BatchLocation> keep, Consumer<Boolean> callback);
+  void compactSegments(
+      List<Long> segments, Predicate<BatchLocation> keep, Consumer<Boolean> callback);
 
   /** Returns the ids of the retained checkpoints and the newest one, ascending. */
   List<Long> listCheckpoints();

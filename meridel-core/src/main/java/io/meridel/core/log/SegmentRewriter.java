@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts, merges and frees checkpointed segments, and rewrites their damaged indexes. Each job writes new
- * files and then updates the manifest. The jobs of one segment run in order.
+ * Compacts, merges and frees checkpointed segments, and rewrites their damaged indexes. Each job
+ * writes new files and then updates the manifest. The jobs of one segment run in order.
  *
  * <p>Invariant: a file is replaced only when each kept batch is in the new file or synced in
  * another segment. A read that has failed may succeed later, whatever the kind of failure.
@@ -135,7 +135,8 @@ final class SegmentRewriter {
       List<SegmentSummary> sources,
       List<BatchLocation> omitted,
       SegmentCopier.Result copied) {
-    List<BatchLocation> damaged = Stream.concat(omitted.stream(), copied.damaged().stream()).toList();
+    List<BatchLocation> damaged =
+        Stream.concat(omitted.stream(), copied.damaged().stream()).toList();
     damaged.forEach(parts.catalog()::markDamaged);
     parts.catalog().reportFindings();
     if (haveOtherCopies(damaged.stream())) {

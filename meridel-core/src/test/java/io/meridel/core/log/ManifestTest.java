@@ -168,7 +168,8 @@ final class ManifestTest {
 
   /** Keeps the batches with odd sequence numbers, and returns the ids of the segments. */
   private List<Long> compactFirstSegments(int count) {
-    List<Long> ids = original.log.listSegments().stream().limit(count).map(SegmentInfo::id).toList();
+    List<Long> ids =
+        original.log.listSegments().stream().limit(count).map(SegmentInfo::id).toList();
     for (long id : ids) {
       original.log.compactSegment(id, batch -> batch.firstSequence() % 2 == 1, _ -> {});
     }

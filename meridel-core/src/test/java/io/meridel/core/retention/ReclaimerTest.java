@@ -9,6 +9,7 @@ import io.meridel.core.journal.DeliveredBatch;
 import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.LogFixture;
+import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
@@ -17,6 +18,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.WorkCounter;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Cleaning and refusal in one log on a simulated disk, whose segments stand for large ones. */
 final class ReclaimerTest {
   private static final int SEGMENT_BYTES = 16 << 10;
+  private static final long STREAM = 7;
 
   /** 2 GB are 128 segments, and 2 TB are 9,000. */
   @Test
@@ -82,6 +85,28 @@ final class ReclaimerTest {
     assertThat(log.getBudgetBytes()).isEqualTo(256L * SEGMENT_BYTES);
   }
 
+  /** Each segment has one small batch in custody, so each compaction leaves a tiny segment. */
+  @Test
+  void segmentCountFollowsPinnedBytesAndNotTurnover() {
+    TestNode node = new TestNode(128);
+    node.stable = false;
+    node.sparseCustody = true;
+    int turnoverCount = 1200;
+
+    for (int count = 0; count < turnoverCount; count += 4) {
+      node.appendSegments(4);
+    }
+
+    List<SegmentInfo> compacted =
+        node.fixture.log.listSegments().stream().filter(SegmentInfo::compacted).toList();
+    long compactedBytes = compacted.stream().mapToLong(SegmentInfo::sizeBytes).sum();
+    assertThat(compactedBytes / compacted.size()).isGreaterThan(SEGMENT_BYTES / 6);
+    assertThat(compacted).hasSizeLessThan(turnoverCount / 10);
+    assertThat(node.custodySequences)
+        .hasSize(turnoverCount)
+        .allMatch(sequence -> node.fixture.log.findBatch(STREAM, sequence) != null);
+  }
+
   /** Counts the calls to the log, the elements that they return, and the batches visited. */
   private static long measureCleaningWork(int segmentCount) {
     WorkCounter.enable();
@@ -106,7 +131,11 @@ final class ReclaimerTest {
   private static final class TestNode {
     final LogFixture fixture = new LogFixture(1);
     final NodeAssembly parts;
+    final List<Long> custodySequences = new ArrayList<>();
     boolean stable = true;
+
+    /** Whether the batches are confirmed, and this server keeps a small one of every four. */
+    boolean sparseCustody;
 
     TestNode(int segmentCount) {
       fixture.start();
@@ -122,17 +151,25 @@ final class ReclaimerTest {
     }
 
     void appendSegments(long segmentCount) {
-      StreamState stream = parts.streams.get(7);
+      StreamState stream = parts.streams.get(STREAM);
       for (int count = 0; count < 4 * segmentCount; count++) {
         long sequence = stream.getDeliveryAppended() + 1;
-        Batch batch = LogFixture.createBatch(stream.getId(), sequence, 1, 3700);
+        // The fixture names this server as a custodian of the batches that start at even numbers.
+        boolean kept = sparseCustody && sequence % 2 == 0;
+        int messageCount = sparseCustody && count % 4 < 2 ? 2 : 1;
+        Batch batch = LogFixture.createBatch(STREAM, sequence, messageCount, kept ? 10 : 3700);
+        long lastSequence = batch.header().computeLastSequence();
         fixture.log.appendBatch(batch);
-        parts.streams.advanceDeliveryAppended(stream, sequence);
+        parts.streams.advanceDeliveryAppended(stream, lastSequence);
+        stream.advanceAcknowledged(sparseCustody ? lastSequence : 0);
+        if (kept) {
+          custodySequences.add(sequence);
+        }
         DeliveredBatch delivery =
             new DeliveredBatch(
-                stream.getId(),
+                STREAM,
                 sequence,
-                sequence,
+                lastSequence,
                 Frontier.EMPTY,
                 batch.header().runs(),
                 List.of(),

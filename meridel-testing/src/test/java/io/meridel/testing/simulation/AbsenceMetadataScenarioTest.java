@@ -4,11 +4,8 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.node.ProtocolNode;
 import io.meridel.testing.simulation.AbsenceLoad.Sample;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,23 +53,6 @@ class AbsenceMetadataScenarioTest {
 
     assertThat(early.sessionReadCount()).isGreaterThanOrEqualTo(20);
     assertThat(late.sessionReadCount()).isEqualTo(early.sessionReadCount());
-  }
-
-  /** The observer keeps a few batches of most segments. Units of 64 KiB permit merges of 32 KiB. */
-  @Test
-  void segmentCountFollowsThePinnedBytes() {
-    AbsenceLoad load = new AbsenceLoad(4, 8 << 20, 16 << 10);
-    load.startTraffic(200, 1000);
-
-    Sample sample = load.runAndSample(60 * SECOND);
-
-    List<SegmentInfo> compacted =
-        ((ProtocolNode) load.observer.getNode()).getParts().context.getLog().listSegments().stream().filter(SegmentInfo::compacted).toList();
-    long byteCount = compacted.stream().mapToLong(SegmentInfo::sizeBytes).sum();
-    System.out.println("DBG " + compacted.size() + " " + byteCount + " " + sample.segmentCount());
-    assertThat(byteCount).isGreaterThan(1 << 20);
-    assertThat(byteCount / compacted.size()).isGreaterThan(10 << 10);
-    load.finishAbsence();
   }
 
   /** Prints the observer's state after 1, 10 and 100 periods, and the fields that grew most. */
