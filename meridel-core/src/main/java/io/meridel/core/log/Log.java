@@ -173,6 +173,9 @@ public interface Log extends BatchReads, StreamArchive {
    */
   void setSpaceExpected(boolean spaceExpected);
 
+  /** Returns the size of a full segment, which is the space that the log keeps back for a copy. */
+  long getSegmentBytes();
+
   /** Returns the usual size of a segment under the current budget. */
   long getNominalSegmentBytes();
 

@@ -358,6 +358,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long getSegmentBytes() {
+    return allocator.getSegmentBytes();
+  }
+
+  @Override
   public long getNominalSegmentBytes() {
     return config.computeNominalSegmentBytes(budgetBytes);
   }

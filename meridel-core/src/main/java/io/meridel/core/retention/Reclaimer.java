@@ -155,7 +155,7 @@ public final class Reclaimer {
   /** A merge frees little, so one runs at a time, and only in space that is free. */
   private void startMerge() {
     List<SegmentUsage> inputs =
-        merging ? List.of() : segments.findMergeInputs(budget.getUnitBytes() / 2);
+        merging ? List.of() : segments.findMergeInputs(log.getSegmentBytes() / 2);
     long copiedBytes = inputs.stream().mapToLong(segment -> segment.sizeBytes).sum();
     if (!inputs.isEmpty()
         && budget.getFreeBytes() > copiedBytes + watermarks.getMinFreeBytes()
