@@ -42,6 +42,7 @@ public final class ClientSessions implements SessionStore {
   private final SessionCoverage coverage;
   private final LocalLeases leases;
   private final SessionExpiry expiry;
+  private final CursorReporter cursorReporter;
 
   /** This server's sessions that may be attached without a lease, or have a removed user. */
   private final Set<SessionKey> orphanCandidates = new LinkedHashSet<>();
@@ -52,8 +53,6 @@ public final class ClientSessions implements SessionStore {
   private SessionHistory history = new SessionHistory() {};
   private long highestEpoch;
   private long rosterDigest;
-  private byte @Nullable [] unwrittenReport;
-  private boolean reportInFlight;
   private boolean deliveryBlocked;
 
   public ClientSessions(Context context, Roster roster, SessionEnvironment environment) {
@@ -92,6 +91,7 @@ public final class ClientSessions implements SessionStore {
             this::findReadPosition,
             orphanCandidates::add);
     expiry = new SessionExpiry(table, rounds, leases, writer);
+    cursorReporter = new CursorReporter(context, writer);
   }
 
   /** The epoch is a hybrid clock, so after a split the later of two concurrent claims wins. */
@@ -196,7 +196,7 @@ public final class ClientSessions implements SessionStore {
 
   @Override
   public void reportCursors(byte[] report) {
-    unwrittenReport = report;
+    cursorReporter.setReport(report);
   }
 
   @Override
@@ -319,16 +319,7 @@ public final class ClientSessions implements SessionStore {
     // An orphan's cursor is in the previous report, so it is written before the next one.
     orphanCandidates.forEach(this::closeIfOrphaned);
     orphanCandidates.clear();
-    if (unwrittenReport != null
-        && !reportInFlight
-        && writer.canWrite(SessionWriter.SERVER_ACCOUNT)) {
-      reportInFlight = true;
-      writer.add(
-          SessionWriter.SERVER_ACCOUNT,
-          new SessionUpdate.Cursors(context.getSelfId(), unwrittenReport),
-          _ -> reportInFlight = false);
-      unwrittenReport = null;
-    }
+    cursorReporter.tick(table.countReportingServers());
   }
 
   public void runCycle() {

@@ -181,6 +181,10 @@ final class SessionTable {
     decodedReports.remove(cursors.server());
   }
 
+  int countReportingServers() {
+    return reportsByServer.size();
+  }
+
   /** Returns an attached {@code state} as interrupted, with its owner's last reported cursor. */
   State interrupt(State state) {
     SessionUpdate.Cursors cursors = reportsByServer.get(state.owner());
