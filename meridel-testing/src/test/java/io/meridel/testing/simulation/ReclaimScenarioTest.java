@@ -72,10 +72,18 @@ class ReclaimScenarioTest {
     assertThat(scenario.getSubscriber(server).getTrimCount()).isZero();
   }
 
+  /** With five servers, about one seed in four has no late message. */
   @ParameterizedTest
   @CsvSource({"3, site1-3", "3, site1-2", "5, site1-2"})
   @ExpectedFailure(bug = "K7", message = "P6: ")
   void slowReadDelaysNoMessageToOtherServers(int serverCount, String senderName) {
+    for (long seed = 1; seed <= 4; seed++) {
+      ScopedValue.where(Scenario.SEED, seed)
+          .run(() -> checkLatencyDuringSlowRead(serverCount, senderName));
+    }
+  }
+
+  private static void checkLatencyDuringSlowRead(int serverCount, String senderName) {
     Scenario scenario = createUncachedScenario(1, serverCount);
     SimulatedServer server = scenario.getServer("site1-3");
     scenario.simulation.schedule(100 * MILLISECOND, () -> server.delayNextRead(5 * SECOND));
