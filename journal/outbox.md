@@ -43,6 +43,9 @@ The limit of 16 bounds a run's context at 272 bytes. An older writer's repetitio
 The simulator's apps now also renew their own and other apps' holds. `OutboxRetainedOracle` checks each id of each hold in both directions, and that all servers agree. The earlier check skipped repeatable holds.
 Without the rule, seed 5 keeps a released hold. Seed 1 loses a value if the marks are ignored, and also if a message may replace later ones of its run.
 
+Seeds 800001..805000 had one failure, 804330. A release was resent to a server that had delivered its first copy, but not yet durably, so the resend did not depend on that copy. Its producer mark
+made it replace nothing, although some servers delivered it first, after a repetition that the first copy did not follow. Entry marks now apply to every copy.
+
 ## Rate
 
 One client and two servers shared three cores, on a machine with other load. Each figure is the rate with a `FileOutbox` as a share of the rate without, from

@@ -140,9 +140,8 @@ final class ReplacementRule {
         if (NamedIds.isNamed(message.id().producer())) {
           addTombstone(copy, new MessageId(message.id().producer(), gapStart));
         }
-      } else if (!replaces
-          || !(isReplaced(message, copy.id(), input, context)
-              || isEarlierEntry(message, copy, input, context))) {
+      } else if (!(replaces && isReplaced(message, copy.id(), input, context))
+          && !isEarlierEntry(message, copy, input, context)) {
         kept.add(message);
       }
     }
