@@ -66,10 +66,13 @@ public final class Backlog {
     }
   }
 
-  /** Notes that a live batch of the site of {@code link} waits for {@code sequence}. */
+  /**
+   * Notes that a live batch of the site of {@code link} waits for {@code sequence}. It matters only
+   * inside the view, since the other side's new batches wait for the whole backlog.
+   */
   public void onDependentHeld(StreamState stream, Peer link, long sequence) {
     StreamBacklog backlog = fetcher.find(stream.getId());
-    if (backlog != null) {
+    if (backlog != null && view.contains(link.getId())) {
       backlog.getTransfers().onDependentHeld(link, sequence);
       fetcher.markChanged(backlog);
     }

@@ -138,7 +138,7 @@ final class HolderDirectory {
       block.ranges().forEach(scan.ranges::add);
       scan.nextSequence = range.lastSequence() + 1;
     }
-    if (!scan.ranges.isEmpty() || scan.query.returnPath().isEmpty()) {
+    if (scan.query.returnPath().isEmpty() || hasScarceRange(scan)) {
       scan.sender.send(
           new RangeFrame.Holdings(
               scan.query.stream(),
@@ -152,6 +152,20 @@ final class HolderDirectory {
               scan.query.returnPath(),
               List.of()));
     }
+  }
+
+  /**
+   * Returns whether a relayed query gets an answer. Later history is omitted, since the requester's
+   * own links have that too.
+   */
+  private static boolean hasScarceRange(Scan scan) {
+    RangeFrame.Extent extent = scan.query.extent();
+    return scan.ranges
+        .streamRanges()
+        .anyMatch(
+            range ->
+                range.lastSequence() >= extent.firstSequence()
+                    && range.firstSequence() <= Math.max(extent.firstSequence(), scan.trimmed));
   }
 
   private boolean isOutdated(Block block, StreamRange range, Scan scan) {
