@@ -10,7 +10,6 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.Collection;
-import java.util.Objects;
 
 /**
  * Moves the batches that are too old for the relay trees, as ranges from many holders. See
@@ -55,7 +54,12 @@ public final class Backlog {
   /** Returns whether {@code stream} lacks so much that it need not ask a parent what is backlog. */
   public boolean isFarBehind(StreamState stream) {
     return stream.getKnown() - stream.getReceived() > HolderDirectory.BLOCK_MESSAGES
-        && !view.contains(stream.getSequencer());
+        && isForeign(stream);
+  }
+
+  /** Returns whether the sequencer of {@code stream} is outside this server's view. */
+  public boolean isForeign(StreamState stream) {
+    return !view.contains(stream.getSequencer());
   }
 
   /** Notes that {@code path} leads to the prefix {@code received}, if the stream is fetched. */
@@ -110,11 +114,6 @@ public final class Backlog {
       return BacklogWaits.Reason.DISK;
     }
     return backlog.hasHolder(next) ? BacklogWaits.Reason.CREDIT : BacklogWaits.Reason.HOLDER;
-  }
-
-  /** Describes what the next batch of a fetched stream waits for. */
-  public String describeWait(StreamState stream) {
-    return Objects.requireNonNull(fetcher.find(stream.getId())).describeWait();
   }
 
   /** Notes that the received prefix of {@code stream} has grown. */

@@ -19,13 +19,13 @@ final class BacklogCredit {
   private static final long REQUEST_MICROS = 10 * MILLISECOND;
 
   /** Covers the holder's read, the relay through the owner, the write, and their jitter. */
-  private static final long WINDOW_SLACK_MICROS = 500 * MILLISECOND;
+  private static final long WINDOW_SLACK_MICROS = SECOND;
 
   /** The time in which a grant passes the view. */
   private static final long MIN_HELD_MICROS = 400 * MILLISECOND;
 
   /** Also covers the time in which a second holder is asked. */
-  private static final long MAX_HELD_MICROS = 1500 * MILLISECOND;
+  private static final long MAX_HELD_MICROS = 3 * SECOND;
 
   private static final long WRITE_QUEUE_MICROS = 100 * MILLISECOND;
   private static final long STALLED_SYNC_MICROS = 500 * MILLISECOND;

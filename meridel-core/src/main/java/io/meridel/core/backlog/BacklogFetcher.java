@@ -28,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * proportions in which they are delivered, so the requests follow the order of delivery.
  */
 final class BacklogFetcher {
-  /** The part of the credit that is divided equally, so that a stream can start. */
-  private static final double EQUAL_SHARE = 0.2;
+  /** The part of the credit that is divided equally, since a stream that starts has no rate. */
+  private static final double EQUAL_SHARE = 0.5;
 
   private static final long MIN_STREAM_HELD_BYTES = 1 << 20;
+  private static final long DISTANT_STREAM_HELD_BYTES = 128 << 10;
+  private static final long STALL_LOG_INTERVAL_MICROS = 2 * SECOND;
 
   /** Takes about 1 ms, for which live work waits. */
   private static final int MAX_APPENDS_PER_CYCLE = 256;
@@ -68,6 +70,7 @@ final class BacklogFetcher {
   private long tickedAt;
   private long growthSampledAt;
   private long deliveredAt;
+  private long stallLoggedAt;
 
   /** {@code demands} lists the requests of a stream that site peers have delegated. */
   BacklogFetcher(FetchServices services, Function<StreamState, Collection<ServedRange>> demands) {
@@ -161,6 +164,7 @@ final class BacklogFetcher {
       growthBySite.merge(
           backlog.getTransfers().getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
       backlog.tick(roundTripMicros);
+      logStall(backlog);
       markChanged(backlog);
     }
     services
@@ -268,23 +272,39 @@ final class BacklogFetcher {
     return true;
   }
 
+  private void logStall(StreamBacklog backlog) {
+    if (context.getAge(stallLoggedAt) > STALL_LOG_INTERVAL_MICROS && backlog.isStalled()) {
+      stallLoggedAt = context.getNow();
+      context.logInfo(backlog.describeStall());
+    }
+  }
+
   private void divideCredit() {
-    List<StreamBacklog> transferring =
-        backlogs.values().stream().filter(StreamBacklog::isTransferring).toList();
-    double totalRate = sumDeliveryRates(backlogs.values());
-    double transferringRate = sumDeliveryRates(transferring);
     // Streams that depend on each other may be reachable only at different times.
     boolean bounded =
         context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
-            && context.getAge(deliveredAt) < Timing.TRANSFER_TIMEOUT_MICROS;
+            && (context.getAge(deliveredAt) < Timing.TRANSFER_TIMEOUT_MICROS
+                || backlogs.values().stream().noneMatch(StreamBacklog::isUnreachable));
+    List<StreamBacklog> near =
+        backlogs.values().stream().filter(backlog -> !backlog.getStream().isDistant()).toList();
+    List<StreamBacklog> transferring =
+        (bounded ? near : backlogs.values())
+            .stream().filter(StreamBacklog::isTransferring).toList();
+    double totalRate = sumDeliveryRates(near);
+    double transferringRate = sumDeliveryRates(transferring);
     long windowBytes = services.credit().computeWindowBytes(services.selector().sumWindowBytes());
     long heldBytes = services.credit().computeHeldBytes(context.getLog().getBacklogCacheBytes());
     for (StreamBacklog backlog : backlogs.values()) {
-      double share = computeShare(backlog, totalRate, backlogs.size());
-      backlog.setShare(
-          share,
-          (long) (computeShare(backlog, transferringRate, transferring.size()) * windowBytes),
-          bounded ? Math.max(MIN_STREAM_HELD_BYTES, (long) (share * heldBytes)) : Long.MAX_VALUE);
+      if (bounded && backlog.getStream().isDistant()) {
+        backlog.setShare(
+            (double) DISTANT_STREAM_HELD_BYTES / heldBytes, 0, DISTANT_STREAM_HELD_BYTES);
+      } else {
+        double share = computeShare(backlog, totalRate, near.size());
+        backlog.setShare(
+            share,
+            (long) (computeShare(backlog, transferringRate, transferring.size()) * windowBytes),
+            bounded ? Math.max(MIN_STREAM_HELD_BYTES, (long) (share * heldBytes)) : Long.MAX_VALUE);
+      }
     }
   }
 

@@ -6,9 +6,12 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +153,15 @@ final class HolderMap {
     StreamRange received = new StreamRange(stream.getId(), 1, stream.getReceived());
     knowledgeByPath.values().removeIf(knowledge -> knowledge.received <= stream.getReceived());
     knowledgeByPath.values().forEach(knowledge -> knowledge.extents.remove(received));
+    // A forwarder needs only one path for the prefixes that are presumed.
+    Set<Peer> forwarders = new HashSet<>();
+    knowledgeByPath.entrySet().stream()
+        .filter(entry -> !entry.getKey().hops().isEmpty() && entry.getValue().extents.isEmpty())
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().received))
+        .map(Map.Entry::getKey)
+        .filter(path -> !forwarders.add(path.peer()))
+        .toList()
+        .forEach(knowledgeByPath::remove);
   }
 
   /** Drops the history up to {@code trimmed} of the servers on the same side as {@code origin}. */
@@ -169,7 +181,10 @@ final class HolderMap {
   }
 
   private long findLastHeld(HolderPath path, Knowledge knowledge, long sequence) {
-    long absent = knowledge.extents.findFirstAbsent(stream.getId(), sequence);
+    long absent =
+        knowledge.extents.isEmpty()
+            ? sequence
+            : knowledge.extents.findFirstAbsent(stream.getId(), sequence);
     long floor =
         knowledge.floor == 0 || path.isRemote()
             ? Math.max(knowledge.floor, maxTrimmed)

@@ -200,6 +200,9 @@ final class PathSelector {
     Candidate best = null;
     for (Holder holder : holders) {
       HolderPath path = holder.path();
+      if (best != null && !best.penalized() && path.countRemoteHops() > best.remoteHopCount()) {
+        continue;
+      }
       PathStatistics statistics = getStatistics(path);
       if (context.getAge(statistics.getFailedAt()) >= Timing.RETRY_INTERVAL_MICROS) {
         Candidate candidate =

@@ -20,6 +20,7 @@ final class StreamBacklog {
   private static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
   private static final int LOOKAHEAD_WINDOWS = 4;
+  private static final double GRANT_LEAD_SECONDS = 1;
 
   private final FetchServices services;
   private final Context context;
@@ -111,11 +112,21 @@ final class StreamBacklog {
     return buffer.findUncovered(sequence) > sequence || !holders.listHolders(sequence).isEmpty();
   }
 
-  /** Describes what the batch after the received prefix waits for. */
-  String describeWait() {
+  /** Returns whether a batch that a reachable server has is urgently needed and does not arrive. */
+  boolean isStalled() {
+    return transfers.measureStallMicros() > SECOND && hasHolder(stream.getReceived() + 1);
+  }
+
+  /** Returns whether all of the stream's batches here are delivered, and no holder has the next. */
+  boolean isUnreachable() {
+    return stream.getDeliveryAppended() == stream.getReceived()
+        && !hasHolder(stream.getReceived() + 1);
+  }
+
+  String describeStall() {
     long next = stream.getReceived() + 1;
     OpenRequest request = transfers.findRequest(next);
-    String state = buffer.find(next) == null ? "is not requested" : "waits for the log";
+    String state;
     if (request != null) {
       state =
           "was requested %d ms ago from %s %s"
@@ -123,9 +134,26 @@ final class StreamBacklog {
                   context.getAge(request.sentAt) / Context.MILLISECOND,
                   request.choice.delegated() ? "the owner" : "a holder at",
                   request.path.peer().getInfo().name());
+    } else if (buffer.find(next) != null) {
+      state =
+          "waits for the log, with %d unsynced KiB"
+              .formatted(services.sink().getUnsyncedBytes() >> 10);
+    } else {
+      state =
+          "is not requested, with %d KiB of credit and %d KiB of link windows"
+              .formatted(
+                  services.sink().computeCreditBytes(stream) >> 10,
+                  services.selector().sumWindowBytes() >> 10);
     }
-    return "%s, has %d known holders, and %s"
-        .formatted(state, holders.listHolders(next).size(), transfers.describeFailures());
+    return "backlog has waited %d ms for batch %s:%d of %s, which %s; it has %d known holders, and %s"
+        .formatted(
+            transfers.measureStallMicros() / Context.MILLISECOND,
+            Ids.format(stream.getId()),
+            next,
+            stream.getSite(),
+            state,
+            holders.listHolders(next).size(),
+            transfers.describeFailures());
   }
 
   boolean isFinished() {
@@ -174,7 +202,7 @@ final class StreamBacklog {
       return false;
     }
     if (allowedBytes <= 0 || sequence >= next + countMessages(allowedBytes)) {
-      if (sequence == next) {
+      if (sequence == next && isStarving()) {
         locate(sequence);
       }
       return false;
@@ -248,7 +276,7 @@ final class StreamBacklog {
   /** Times the requests, and ends the fetch once it has all that was known a moment ago. */
   void tick(long roundTripMicros) {
     closedWindow = null;
-    transfers.tick(roundTripMicros);
+    transfers.tick(roundTripMicros, isStarving());
     if (context.getAge(sampledAt) >= SECOND / 4 + 3 * roundTripMicros / 2) {
       if (stream.getReceived() >= sampledSequence) {
         finalSequence = Math.min(finalSequence, stream.getKnown());
@@ -281,6 +309,14 @@ final class StreamBacklog {
     return Math.min(
         PathSelector.computePieceLength(meter.getMeanMessageBytes()),
         Long.highestOneBit(Math.max(countMessages(requestBytes), 2 * batchLength - 1)));
+  }
+
+  /** Returns whether the held batches are too few for a grant, which runs ahead of delivery. */
+  private boolean isStarving() {
+    return stream.getDeliveryAppended() == stream.getReceived()
+        || (!stream.isDistant()
+            && services.sink().getHeldBytes(stream)
+                < meter.getDeliveredBytesPerSecond() * GRANT_LEAD_SECONDS);
   }
 
   private long computeEnd() {

@@ -38,7 +38,10 @@ final class StreamTransfers {
   private long pathDelayMicros;
   private long answeredAt;
 
-  /** When delivery last did not wait for {@link #blockingSequence}. */
+  /** Whether delivery waits for the next batch, or is about to. */
+  private boolean starving;
+
+  /** When the stream last was not {@link #starving} for {@link #blockingSequence}. */
   private long unblockedAt;
 
   private long blockingSequence;
@@ -88,6 +91,10 @@ final class StreamTransfers {
     return buffer.findUncovered(sequence) > sequence
         || (!timedOut
             && (findRequest(sequence) != null || (!meter.hasSizes() && !requests.isEmpty())));
+  }
+
+  long measureStallMicros() {
+    return context.getAge(unblockedAt);
   }
 
   String describeFailures() {
@@ -239,9 +246,10 @@ final class StreamTransfers {
   }
 
   /** Ends the requests that are lost, and those that are late while another path exists. */
-  void tick(long roundTripMicros) {
+  void tick(long roundTripMicros, boolean starving) {
+    this.starving = starving;
     long localDelayMicros = 2 * context.getLoad().getRecentQueueDelayMicros();
-    if (blockingSequence != stream.getReceived() + 1 || !isDrained()) {
+    if (blockingSequence != stream.getReceived() + 1 || !starving) {
       blockingSequence = stream.getReceived() + 1;
       unblockedAt = context.getNow();
       failureCount = 0;
@@ -290,6 +298,7 @@ final class StreamTransfers {
   }
 
   void cancelAll() {
+    blockingSequence = 0;
     List.copyOf(requests.values()).forEach(this::cancel);
   }
 
@@ -350,17 +359,13 @@ final class StreamTransfers {
    */
   private boolean isLate(OpenRequest request, long slackMicros) {
     boolean pathFailed = request.sentAt < request.statistics.getFailedAt();
-    boolean blocking = isDrained() && findFirstAwaited(request) == blockingSequence;
+    boolean blocking = starving && findFirstAwaited(request) == blockingSequence;
     LatenessDetector detector = services.selector().getDetector(request.choice);
     return (pathFailed && request.statistics.hasFailedRepeatedly())
         || ((pathFailed || blocking) && detector.isLate(request, context.getNow(), slackMicros))
         || (blocking
             && detector.isStalled(
                 request, context.getAge(Math.max(unblockedAt, request.sentAt)), slackMicros));
-  }
-
-  private boolean isDrained() {
-    return stream.getDeliveryAppended() == stream.getReceived();
   }
 
   private void fail(OpenRequest request, boolean slowPath) {

@@ -64,7 +64,8 @@ public final class Deliverer {
   private final BacklogWaits waits = new BacklogWaits();
   private Function<StreamState, BacklogWaits.Reason> arrivalReasons =
       _ -> BacklogWaits.Reason.RANGE;
-  private final Set<StreamState> backlogStreams = new HashSet<>();
+  private final BacklogStreams backlogStreams =
+      new BacklogStreams(this::hasBacklog, stream -> findRootBlockReason(stream.getId()) != null);
   private final StreamChanges changes;
   private int remainingBacklogRunCount;
   private boolean backlogDeferred;
@@ -162,6 +163,16 @@ public final class Deliverer {
     return queue == null ? 0 : queue.getByteCount();
   }
 
+  /**
+   * Returns the part of a limit on held bytes that {@code stream} may use, of which {@code
+   * streamCount} streams have a share. Those that are delivered next may share half of it.
+   */
+  public double computeHeldShare(StreamState stream, int streamCount) {
+    int nearCount = backlogStreams.getNearCount();
+    boolean near = nearCount > 0 && !stream.isDistant() && hasBacklog(stream);
+    return 1.0 / Math.max(1, near ? Math.min(streamCount, 2 * nearCount) : streamCount);
+  }
+
   /** Returns the streams whose next batch is received, and is being read or is damaged. */
   public List<StreamState> listUnread() {
     return scheduler.listUnread();
@@ -225,6 +236,7 @@ public final class Deliverer {
   public void runCycle() {
     remainingBacklogRunCount = MAX_BACKLOG_RUNS_PER_CYCLE;
     if (context.getAge(tickedAt) >= Links.TICK_INTERVAL) {
+      backlogStreams.tick(context.getNow());
       sampleWait(Math.min(context.getAge(tickedAt), Context.SECOND));
       tickedAt = context.getNow();
       scheduler.tick();
@@ -268,8 +280,9 @@ public final class Deliverer {
 
   /** A tick begins with the block reasons that the previous cycle has left. */
   private void sampleWait(long elapsedMicros) {
-    backlogStreams.removeIf(stream -> !hasBacklog(stream));
-    backlogStreams.stream()
+    backlogStreams
+        .streamAll()
+        .filter(stream -> !stream.isDistant())
         .map(this::findWaitReason)
         .min(Comparator.naturalOrder())
         .ifPresent(reason -> waits.addWait(reason, elapsedMicros));
@@ -292,9 +305,7 @@ public final class Deliverer {
   }
 
   private void onStreamChanged(StreamState stream) {
-    if (hasBacklog(stream)) {
-      backlogStreams.add(stream);
-    }
+    backlogStreams.onStreamChanged(stream);
     scheduler.wakeDependents(stream);
     HeldQueue queue = queues.get(stream.getId());
     if (queue != null) {

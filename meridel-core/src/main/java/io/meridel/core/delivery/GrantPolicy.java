@@ -119,8 +119,9 @@ public final class GrantPolicy {
     }
     loggedAt = context.getNow();
     context.logInfo(
-        "merging %d streams at %d KiB/s of work, with a subscriber lag of %d ms, %s; the minimum rate of a stream is %d msg/s"
+        "merging %d of %d streams at %d KiB/s of work, with a subscriber lag of %d ms, %s; the minimum rate of a stream is %d msg/s"
             .formatted(
+                paced.stream().filter(grant -> !grant.getStream().isDistant()).count(),
                 paced.size(),
                 (long) paced.stream().mapToDouble(StreamGrant::getUsedRate).sum() >> 10,
                 lag / Context.MILLISECOND,
@@ -136,9 +137,11 @@ public final class GrantPolicy {
     double minimumRate = computeMinimumRate(foreign);
     double usedRate = foreign.stream().mapToDouble(StreamGrant::getUsedRate).sum();
     double equalWeight = 1 + EQUAL_SHARE_WEIGHT * usedRate;
+    long nearCount = foreign.stream().filter(grant -> !grant.getStream().isDistant()).count();
     for (StreamGrant streamGrant : foreign) {
+      long sharingCount = streamGrant.getStream().isDistant() ? foreign.size() : nearCount;
       double fraction =
-          (streamGrant.getUsedRate() + equalWeight / foreign.size()) / (usedRate + equalWeight);
+          (streamGrant.getUsedRate() + equalWeight / sharingCount) / (usedRate + equalWeight);
       streamGrant.updateGrant(
           fraction * window.computeLeadWork(), minimumRate, seconds, feedbackSeconds);
     }

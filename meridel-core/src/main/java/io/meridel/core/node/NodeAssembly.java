@@ -151,7 +151,8 @@ public final class NodeAssembly implements ReplicatedState {
     custody.setObserver(ledger);
     leases = new HistoryLeases(context, journal, links, budget, ledger, subscriptions);
     BacklogAdmission backlogAdmission =
-        new BacklogAdmission(streams, budget, leases, deliverer::getHeldBytes);
+        new BacklogAdmission(
+            streams, budget, leases, deliverer::getHeldBytes, deliverer::computeHeldShare);
     gate =
         new ReserveGate(context, streams, budget, custody, losses, siteBarriers, backlogAdmission);
     replicator = new Replicator(context, streams, links, syncQueue, deliverer, gate, view);

@@ -9,7 +9,6 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
-import io.meridel.wire.Ids;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
@@ -35,7 +34,6 @@ final class Fetcher implements InventorySender.Upstreams {
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
-  private static final long STALL_LOG_INTERVAL_MICROS = 2 * Context.SECOND;
 
   private final Context context;
   private final StreamTable streams;
@@ -58,8 +56,6 @@ final class Fetcher implements InventorySender.Upstreams {
    * The fetches whose credit is checked in this cycle. Shared streams stay while they have none.
    */
   private final Set<StreamFetch> creditFetches = new LinkedHashSet<>();
-
-  private long stallLoggedAt;
 
   /** {@code routeListener} gets each stream whose {@link #getRoute route} has changed. */
   Fetcher(
@@ -111,9 +107,7 @@ final class Fetcher implements InventorySender.Upstreams {
       request(stream, sequence);
     }
     if (sequence > stream.getReceived()) {
-      StreamFetch fetch = activate(stream);
-      fetch.markRequired();
-      logStall(fetch);
+      activate(stream).markRequired();
     }
   }
 
@@ -318,26 +312,9 @@ final class Fetcher implements InventorySender.Upstreams {
     long heldLimit =
         Math.max(
             Math.min(MIN_HELD_BYTES, allHeldBytes / 16),
-            allHeldBytes / Math.max(1, fetches.size()));
+            (long) (allHeldBytes * deliverer.computeHeldShare(stream, fetches.size())));
     // A side stream is acknowledged while it is held, so its copies must not wait for delivery.
     return stream.isSideStream() ? heldLimit : heldLimit - deliverer.getHeldBytes(stream);
-  }
-
-  private void logStall(StreamFetch fetch) {
-    long stallMicros =
-        context.getAge(stallLoggedAt) < STALL_LOG_INTERVAL_MICROS ? 0 : fetch.measureStallMicros();
-    if (stallMicros > 0) {
-      stallLoggedAt = context.getNow();
-      StreamState stream = fetch.getStream();
-      context.logInfo(
-          "delivery has waited %d ms for batch %s:%d of %s, which %s"
-              .formatted(
-                  stallMicros / Context.MILLISECOND,
-                  Ids.format(stream.getId()),
-                  stream.getReceived() + 1,
-                  stream.getSite(),
-                  fetch.describeWait()));
-    }
   }
 
   private int computeWindowBytes(StreamState stream) {

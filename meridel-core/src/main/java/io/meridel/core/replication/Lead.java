@@ -11,23 +11,29 @@ final class Lead {
   /** The oldest reports of batches that have not arrived, and the latest report. */
   private final ArrayDeque<Report> reports = new ArrayDeque<>(1);
 
+  private long latestSequence;
+  private long latestReportedAt;
+
   /**
    * Notes that the standby has the prefix {@code sequence} while this server has {@code received}.
    */
   void recordReport(long sequence, long received, long now) {
     skipArrived(received);
-    while (!reports.isEmpty() && (reports.size() >= MAX_REPORTS || getSequence() > sequence)) {
+    while (!reports.isEmpty()
+        && (reports.size() >= MAX_REPORTS || reports.getLast().sequence() > sequence)) {
       reports.removeLast();
     }
     reports.add(new Report(sequence, now));
+    latestSequence = sequence;
+    latestReportedAt = now;
   }
 
   long getSequence() {
-    return reports.getLast().sequence();
+    return latestSequence;
   }
 
   long getReportedAt() {
-    return reports.getLast().reportedAt();
+    return latestReportedAt;
   }
 
   /** Returns a lower bound of the lead in microseconds, which is 0 unless the standby is ahead. */

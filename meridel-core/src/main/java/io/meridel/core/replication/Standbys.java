@@ -1,8 +1,10 @@
 package io.meridel.core.replication;
 
+import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
@@ -28,6 +30,9 @@ final class Standbys {
   private final StreamState stream;
   private final Map<Source, Lead> leads = new LinkedHashMap<>();
 
+  /** Only the latest upstream server of each relay counts, so the sources grow with the links. */
+  private final Map<Peer, Source> forwardedByPeer = new HashMap<>();
+
   Standbys(Context context, StreamState stream) {
     this.context = context;
     this.stream = stream;
@@ -35,6 +40,10 @@ final class Standbys {
 
   void recordProgress(Source source, long sequence) {
     if (sequence > stream.getReceived()) {
+      Source previous = source.isForwarded() ? forwardedByPeer.put(source.peer(), source) : null;
+      if (previous != null && !previous.equals(source)) {
+        leads.remove(previous);
+      }
       leads
           .computeIfAbsent(source, _ -> new Lead())
           .recordReport(sequence, stream.getReceived(), context.getNow());
@@ -85,7 +94,12 @@ final class Standbys {
   }
 
   boolean isAnyAhead() {
-    return findBest(_ -> true) != null;
+    for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
+      if (!isObsolete(entry.getKey(), entry.getValue()) && entry.getKey().peer().isResponsive()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isObsolete(Source source, Lead lead) {

@@ -41,7 +41,6 @@ final class StreamFetch {
   private long liveAppendedAt;
   private long offeredAt;
   private long requiredAt;
-  private long requiredSince;
 
   private long caughtUpAt;
   private @Nullable BooleanSupplier resumeCondition;
@@ -144,33 +143,7 @@ final class StreamFetch {
 
   /** Notes that a held batch waits for the missing data. */
   void markRequired() {
-    requiredSince = context.getAge(requiredAt) > SECOND ? context.getNow() : requiredSince;
     requiredAt = context.getNow();
-  }
-
-  /** Returns for how long a held batch has waited while a reachable server had the next one. */
-  long measureStallMicros() {
-    return isIncomplete()
-            && context.getAge(Math.max(requiredSince, activeAt)) > SECOND
-            && isOffered()
-        ? context.getAge(Math.max(requiredSince, activeAt))
-        : 0;
-  }
-
-  /** Describes what the next batch waits for. */
-  String describeWait() {
-    if (isFetchingRanges()) {
-      return backlog.describeWait(stream);
-    }
-    Source source = request.getSource();
-    return source == null
-        ? "has no parent"
-        : "is requested from the parent %s, whose route is %s and whose prefix is %d, with a credit of %d bytes"
-            .formatted(
-                source.peer().getInfo().name(),
-                request.getParentRoute(),
-                request.getOffered(),
-                request.getWindowBytes());
   }
 
   /**
@@ -291,6 +264,9 @@ final class StreamFetch {
 
   /** Chooses the parent, and searches if no neighbour is known to have the next batch. */
   void updateRoute() {
+    if (isFetchingRanges()) {
+      return;
+    }
     // An adopted baseline moves the received prefix with no arrival.
     request.getReorderBuffer().dropBefore(stream.getReceived() + 1);
     if (request.isExhausted() && isIncomplete()) {
@@ -298,7 +274,8 @@ final class StreamFetch {
       startRangeFetch();
     } else if (request.getParentRoute() == Route.RANGES && !request.isParentAhead()) {
       joinRangeFetch();
-    } else if (request.getIdleDuration() > IDLE_TIMEOUT_MICROS && backlog.isFarBehind(stream)) {
+    } else if ((request.getIdleDuration() > IDLE_TIMEOUT_MICROS && backlog.isFarBehind(stream))
+        || isStalledOutsideView()) {
       startRangeFetch();
     }
     if (isFetchingRanges()) {
@@ -338,6 +315,15 @@ final class StreamFetch {
   /** Returns whether a server has released the next batch, and no holder is found. */
   boolean isReleased() {
     return backlog.isScattered(stream) && !backlog.hasHolder(stream);
+  }
+
+  /** No live traffic waits for such a stream, and the timeouts of its tree would stop a merge. */
+  private boolean isStalledOutsideView() {
+    return isIncomplete()
+        && context.getAge(activeAt) > ParentSelector.STALL_MICROS
+        && !stream.isSideStream()
+        && backlog.isForeign(stream)
+        && standbys.isAnyAhead();
   }
 
   private void joinRangeFetch() {

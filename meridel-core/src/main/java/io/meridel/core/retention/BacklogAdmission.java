@@ -6,11 +6,12 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToLongFunction;
 
 /**
  * Decides when backlog enters the log. It must leave free space to live traffic, keep each stream's
- * held bytes within an equal share, and wait for the {@link HistoryLeases}.
+ * held bytes within its share, and wait for the {@link HistoryLeases}.
  *
  * <p>Each stream has its own share, so the member of a view that is slowest in a stream can always
  * advance it.
@@ -22,6 +23,7 @@ public final class BacklogAdmission {
   private final Watermarks watermarks;
   private final HistoryLeases leases;
   private final ToLongFunction<StreamState> heldBytes;
+  private final ToDoubleBiFunction<StreamState, Integer> heldShare;
   private final StreamChanges streamChanges;
 
   /** The streams that have held backlog, and so a share. */
@@ -31,7 +33,9 @@ public final class BacklogAdmission {
       StreamTable streams,
       Budget budget,
       HistoryLeases leases,
-      ToLongFunction<StreamState> heldBytes) {
+      ToLongFunction<StreamState> heldBytes,
+      ToDoubleBiFunction<StreamState, Integer> heldShare) {
+    this.heldShare = heldShare;
     this.budget = budget;
     this.watermarks = new Watermarks(budget);
     this.leases = leases;
@@ -43,7 +47,7 @@ public final class BacklogAdmission {
   public boolean hasSpace(StreamState stream, Batch batch) {
     return watermarks.hasBacklogSpace(batch.bytes().size())
         && ((batch.header().sideStream() && budget.canHoldBatch())
-            || heldBytes.applyAsLong(stream) < computeShareBytes());
+            || heldBytes.applyAsLong(stream) < computeShareBytes(stream));
   }
 
   /**
@@ -55,7 +59,8 @@ public final class BacklogAdmission {
         ? 0
         : Math.max(
             MIN_CREDIT_BYTES,
-            computeShareBytes() - (stream.isSideStream() ? 0 : heldBytes.applyAsLong(stream)));
+            computeShareBytes(stream)
+                - (stream.isSideStream() ? 0 : heldBytes.applyAsLong(stream)));
   }
 
   public void recordAdmission(StreamState stream) {
@@ -73,8 +78,10 @@ public final class BacklogAdmission {
         budget.isFull() ? sharingStreams.stream().mapToLong(heldBytes).sum() : 0);
   }
 
-  private long computeShareBytes() {
-    return budget.getHeldBacklogLimitBytes() / Math.max(1, sharingStreams.size());
+  private long computeShareBytes(StreamState stream) {
+    return (long)
+        (budget.getHeldBacklogLimitBytes()
+            * heldShare.applyAsDouble(stream, sharingStreams.size()));
   }
 
   public boolean isWaitingForSubscriber(StreamState stream) {

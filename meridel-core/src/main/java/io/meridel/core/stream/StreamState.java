@@ -36,6 +36,7 @@ public final class StreamState {
   private long copiedInSite;
   private long granted;
   private long viewGranted;
+  private boolean distant;
   private long claimLimit = Long.MAX_VALUE;
 
   /**
@@ -122,6 +123,18 @@ public final class StreamState {
   /** Returns the prefix that this server's baseline covers, or one that it has adopted. */
   public long getBaseline() {
     return baseline;
+  }
+
+  /**
+   * Returns whether the held backlog of this stream follows much that has not arrived. It then
+   * needs no share of the limits of a merge.
+   */
+  public boolean isDistant() {
+    return distant;
+  }
+
+  public void setDistant(boolean distant) {
+    this.distant = distant;
   }
 
   /** Returns the prefix that the durable history floor covers. */
