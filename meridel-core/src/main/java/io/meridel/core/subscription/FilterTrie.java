@@ -17,7 +17,17 @@ public final class FilterTrie<T> {
 
   private static final int CHARACTER_BYTES = 4;
 
+  private static final int COUNTER_COUNT = 2048;
+
   private final Level<T> root = new Level<>(new byte[0], 0);
+
+  /**
+   * Counts the filters by the hash of their last literal level. A subject none of whose levels has
+   * a count needs no search, unless a filter has no literal.
+   */
+  private final int[] countsByLastLiteral = new int[COUNTER_COUNT];
+
+  private int literalFreeCount;
 
   /** A node. Its literal children are in a hash table whose chains run through {@code next}. */
   private static final class Level<T> {
@@ -108,11 +118,13 @@ public final class FilterTrie<T> {
   }
 
   public void add(SubjectFilter filter, T value) {
-    update(root, new SubjectLevels().parse(filter), 0, values -> values.add(value));
+    SubjectLevels levels = new SubjectLevels().parse(filter);
+    update(root, levels, 0, values -> countFilter(levels, values.add(value) ? 1 : 0));
   }
 
   public void remove(SubjectFilter filter, T value) {
-    update(root, new SubjectLevels().parse(filter), 0, values -> values.remove(value));
+    SubjectLevels levels = new SubjectLevels().parse(filter);
+    update(root, levels, 0, values -> countFilter(levels, values.remove(value) ? -1 : 0));
   }
 
   public boolean isEmpty() {
@@ -121,7 +133,27 @@ public final class FilterTrie<T> {
 
   /** Passes each value to {@code consumer} once for each of its filters that match the subject. */
   public void forEachMatch(SubjectLevels subject, Consumer<T> consumer) {
-    match(root, subject, 0, consumer);
+    int candidateCount = literalFreeCount;
+    for (int depth = 0; depth < subject.getCount(); depth++) {
+      candidateCount |= countsByLastLiteral[selectCounter(subject, depth)];
+    }
+    if (candidateCount != 0) {
+      match(root, subject, 0, consumer);
+    }
+  }
+
+  private void countFilter(SubjectLevels filter, int change) {
+    for (int depth = filter.getCount() - 1; depth >= 0; depth--) {
+      if (!filter.isWildcard(depth, '+') && !filter.isWildcard(depth, '#')) {
+        countsByLastLiteral[selectCounter(filter, depth)] += change;
+        return;
+      }
+    }
+    literalFreeCount += change;
+  }
+
+  private static int selectCounter(SubjectLevels levels, int depth) {
+    return (int) levels.getHash(depth) & (COUNTER_COUNT - 1);
   }
 
   private void match(Level<T> start, SubjectLevels subject, int startDepth, Consumer<T> consumer) {

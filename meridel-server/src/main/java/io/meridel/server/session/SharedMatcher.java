@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.subscription.FilterTrie;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
@@ -43,9 +44,9 @@ final class SharedMatcher {
   /** With less input, waking another thread costs more than it saves. */
   private static final long MIN_INPUT_BYTES_TO_OFFLOAD = 1 << 20;
 
-  /** The matches in a batch that is this old wait up to the delay for others to share a write. */
-  private static final long MIN_DEFERRED_AGE_MILLIS = 2_000;
+  private static final long MIN_BACKLOG_AGE_MILLIS = 2_000;
 
+  /** The matches in backlog wait this long for others to share a write. */
   private static final long DEFERRED_DELAY_MILLIS = 20;
   private static final int STEPS_PER_PROGRESS = 10;
   private static final long PROGRESS_STEP_NANOS =
@@ -133,6 +134,7 @@ final class SharedMatcher {
   private long scannedBytes;
   private long progressScannedBytes;
   private long pausedNanos;
+  private long drainedAtMillis;
   private boolean paused;
   private boolean drainScheduled;
 
@@ -213,6 +215,7 @@ final class SharedMatcher {
               (System.nanoTime() - pausedNanos) / 4, MAX_PAUSE_NANOS / 100, MAX_PAUSE_NANOS));
       return;
     }
+    drainedAtMillis = System.currentTimeMillis();
     int count = 0;
     for (;
         count < MAX_DELIVERIES_PER_DRAIN && undistributedBytes < MAX_UNDISTRIBUTED_BYTES;
@@ -308,10 +311,17 @@ final class SharedMatcher {
   private void scanBatch(Delivery.WholeBatch batch) {
     Subscription.Messages range = batch.range();
     BatchScanner scanner = new BatchScanner(batch);
-    SubjectSummaries.Summary summary = new SubjectSummaries.Summary(range.count());
+    // A merge would replace all summaries within a second.
+    SubjectSummaries.Summary summary =
+        isLive() && isBacklog(batch.batch().header())
+            ? null
+            : new SubjectSummaries.Summary(range.count());
     BatchMatches<Member> matches = null;
     while (scanner.advance()) {
-      summary.addSubject(scanner.readLevels(subject));
+      scanner.readLevels(subject);
+      if (summary != null) {
+        summary.addSubject(subject);
+      }
       subjectMembers.clear();
       trie.forEachMatch(subject, subjectMemberCollector);
       if (subjectMembers.isEmpty()) {
@@ -322,7 +332,9 @@ final class SharedMatcher {
       }
       addMatch(matches, scanner, range);
     }
-    summaries.addSummary(range, summary);
+    if (summary != null) {
+      summaries.addSummary(range, summary);
+    }
     cursor = Delivery.computeCursorAfter(range);
     if (matches != null) {
       matches.retainBatch();
@@ -373,8 +385,7 @@ final class SharedMatcher {
     }
     recordOutput(member, Delivery.computeCursorAfter(selection.range()));
     markVisited(member, System.nanoTime());
-    long ageMillis = System.currentTimeMillis() - selection.header().timestampMillis();
-    if (ageMillis < MIN_DEFERRED_AGE_MILLIS || executor.isShuttingDown()) {
+    if (!isBacklog(selection.header()) || executor.isShuttingDown()) {
       output.add(selection);
       return;
     }
@@ -383,6 +394,10 @@ final class SharedMatcher {
       var _ = executor.schedule(this::wakeConsumers, DEFERRED_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
     deferredQueues.add(output);
+  }
+
+  private boolean isBacklog(BatchHeader header) {
+    return drainedAtMillis - header.timestampMillis() >= MIN_BACKLOG_AGE_MILLIS;
   }
 
   private void wakeConsumers() {

@@ -39,9 +39,10 @@ public final class MessageReader {
       throw createBoundsError();
     }
     headersOffset = getPayloadEnd();
-    subjectLength = index.getChar(entryOffset);
-    headersLength = index.getChar(entryOffset + 2);
-    payloadLength = index.getInt(entryOffset + 4);
+    long lengths = index.getLong(entryOffset);
+    subjectLength = (char) (lengths >>> 48);
+    headersLength = (char) (lengths >>> 32);
+    payloadLength = (int) lengths;
     if (subjectLength > index.limit() - subjectOffset
         || payloadLength < 0
         || payloadLength > block.getPayloadBytes() - headersOffset - headersLength) {
