@@ -48,6 +48,7 @@ final class SharedMatcher {
 
   /** The matches in backlog wait this long for others to share a write. */
   private static final long DEFERRED_DELAY_MILLIS = 20;
+
   private static final int STEPS_PER_PROGRESS = 10;
   private static final long PROGRESS_STEP_NANOS =
       Subscriber.PROGRESS_INTERVAL_NANOS / STEPS_PER_PROGRESS;
