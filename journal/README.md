@@ -23,6 +23,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [The bulk path](bulk-path.md)
 - [Nothing waits for the slowest](nothing-waits-for-the-slowest.md)
 - [Pacing under noise](pacing-under-noise.md)
+- [Fast subscribers keep their history](fast-subscribers-keep-their-history.md)
 - [Paced merges](paced-merges.md)
 - [Three limits for backlog](backlog-limits.md)
 - [Backlog flow control](backlog-flow-control.md)

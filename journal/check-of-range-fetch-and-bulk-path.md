@@ -45,7 +45,7 @@ two replies of site1-2 as the answers of both servers. A handshake timeout now r
 
 In run 4, 8 of 12 fast subscriptions with two addresses ended, and in run 9 one did. Two slow ones ended in both, as the changelog announces. A durable one never did.
 
-### Open
+### Found here, and since [fixed](fast-subscribers-keep-their-history.md)
 
 - **A fast subscriber can stay at a stalled server until the peer has trimmed its cursor.** It then has one copy of its history, and presumably loses that when the stalled server is killed or moves on first.
   In step 3 it did not move when the logs were full, and it did with 102 of 128 MiB pinned. The likely cause is that a peer accepts a move only while it accepts sends.

@@ -315,6 +315,11 @@ public final class ClientSubscription implements AutoCloseable {
     }
 
     @Override
+    public boolean canMoveToCursor() {
+      return durableName.isEmpty();
+    }
+
+    @Override
     public Optional<Frontier> getResumeCursor() {
       return Optional.of(receivedCursor);
     }

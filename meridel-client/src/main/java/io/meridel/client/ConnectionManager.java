@@ -79,6 +79,9 @@ final class ConnectionManager {
   /** The successive connections that ended because their server declined an exchange. */
   private long declinedCount;
 
+  /** How long the present server has been unable to serve some subscription. */
+  private long unservedMillis;
+
   private volatile boolean atFirstServer;
   private MoveCandidates<ServerAddress> moveCandidates = new MoveCandidates<>(List.of());
 
@@ -148,6 +151,7 @@ final class ConnectionManager {
     boolean active = stalled || !exchanges.isEmpty();
     exchanges.advanceTime(elapsedMillis);
     String unavailableReason = exchanges.getUnavailableReason();
+    searchForHistory(elapsedMillis);
     synchronized (this) {
       if (connection == null) {
         return;
@@ -166,7 +170,7 @@ final class ConnectionManager {
       if (established && atFirstServer) {
         failbackTimer.advanceAtFirstServer(elapsedMillis);
       } else if (established && failbackTimer.advanceAtOtherServer(elapsedMillis)) {
-        startMove(connection, addresses.get(0));
+        startMove(connection, addresses.get(0), false);
       }
       moveCandidates.advanceTime(elapsedMillis);
       FailureDetector.Action action =
@@ -193,15 +197,40 @@ final class ConnectionManager {
   private synchronized void followMoveAdvice(Connection source) {
     moveCandidates
         .pollCandidate(moveProbe.isProbing())
-        .ifPresent(target -> startMove(source, target));
+        .ifPresent(target -> startMove(source, target, false));
   }
 
-  private void startMove(Connection current, ServerAddress target) {
+  /**
+   * Probes the other servers while a subscription gets no events here. They may trim its cursor
+   * before this one has delivered it.
+   */
+  private void searchForHistory(long elapsedMillis) {
+    boolean suspended = exchanges.hasSuspendedSearch();
+    boolean unserved = suspended || exchanges.hasWaitingSubscription();
+    Connection current;
+    ServerAddress target;
+    synchronized (this) {
+      unservedMillis = unserved && established ? unservedMillis + elapsedMillis : 0;
+      current = connection;
+      target =
+          moveCandidates.pollUrgentCandidate(moveProbe.isProbing(), unservedMillis).orElse(null);
+    }
+    if (current == null || target == null) {
+      return;
+    }
+    if (!suspended) {
+      startMove(current, target, true);
+    } else if (exchanges.needsAnswerFrom(target.toString())) {
+      moveProbe.startProbe(target, createHello(), List::of, () -> completeMove(current, target));
+    }
+  }
+
+  private void startMove(Connection current, ServerAddress target, boolean waiting) {
+    String currentServer = getWelcome().server();
     moveProbe.startProbe(
         target,
         createHello(),
-        getWelcome().server(),
-        exchanges::listResumeCursors,
+        () -> MoveProbe.createRequests(currentServer, exchanges.listResumeCursors(), waiting),
         () -> completeMove(current, target));
   }
 
@@ -300,7 +329,7 @@ final class ConnectionManager {
       welcome = reply;
       setConnection(attempt, true);
       driver = startDriver(attempt, address, reply);
-      exchanges.onConnected(attempt);
+      exchanges.onConnected(attempt, server);
       pipeline.onConnected(attempt, hello.producer(), reply);
       firstWelcome.complete(reply);
       throw driver.awaitEnd();
@@ -311,9 +340,6 @@ final class ConnectionManager {
       Throwable cause = e.getCause() instanceof CertificateException rejection ? rejection : e;
       String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
       String reason = attempt == null ? message : attempt.close(message);
-      if (driver == null && reason.equals(RESPONSE_TIMEOUT)) {
-        exchanges.onHandshakeTimeout();
-      }
       ErrorCode code = classifyError(e);
       if (CONFIGURATION_ERRORS.contains(code)) {
         firstWelcome.completeExceptionally(new MeridelException(code, server + ": " + reason, e));

@@ -25,6 +25,11 @@ interface Exchange {
     return Optional.empty();
   }
 
+  /** Returns whether any server that has the history after its cursor can continue it. */
+  default boolean canMoveToCursor() {
+    return false;
+  }
+
   /** Returns whether its server may trim unread messages as soon as the connection ends. */
   default boolean dependsOnConnection() {
     return false;

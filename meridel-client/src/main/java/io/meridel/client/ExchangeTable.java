@@ -1,5 +1,6 @@
 package io.meridel.client;
 
+import io.meridel.client.protocol.HistorySearch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
@@ -7,10 +8,12 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The open exchanges of a client, which it opens again, in order, in each new connection. */
@@ -19,21 +22,23 @@ final class ExchangeTable {
 
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
-  private static final int MAX_HANDSHAKE_RETRY_COUNT = 3;
-
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private @Nullable Connection connection;
+  private String serverAddress = "";
   private long lastId;
   private boolean closed;
 
-  /**
-   * How often a subscription was trimmed, if it has had no event since its start or a new
-   * connection. A server with a new disk has less history than the others, so each gets a turn.
-   */
-  private final Map<Long, Integer> trimCountsById = new HashMap<>();
+  /** The searches of the exchanges that have had no event since their start or a new connection. */
+  private final Map<Long, HistorySearch> searchesById = new HashMap<>();
 
-  /** How many more handshake timeouts reset the trim count of each started subscription. */
-  private final Map<Long, Integer> handshakeRetriesById = new HashMap<>();
+  /** The subscriptions that some server has accepted. */
+  private final Set<Long> startedIds = new HashSet<>();
+
+  /** The present server's error for each search that waits for unreachable servers. */
+  private final Map<Long, String> errorsBySuspendedId = new HashMap<>();
+
+  /** The subscriptions whose cursors the present server has not delivered. */
+  private final Set<Long> waitingIds = new HashSet<>();
 
   /** Why the present server has declined an exchange that another server may accept. */
   private final Map<Long, String> reasonsByDeclinedId = new LinkedHashMap<>();
@@ -69,7 +74,7 @@ final class ExchangeTable {
       exchanges.put(id, exchange);
       // A move would cost other subscriptions their history, and leave durable copies behind.
       if (exchanges.size() == 1) {
-        trimCountsById.put(id, 0);
+        searchesById.put(id, new HistorySearch(serverCount));
       }
       if (connection != null) {
         connection.send(exchange.createOpeningFrame(id));
@@ -107,26 +112,35 @@ final class ExchangeTable {
         .toList();
   }
 
-  synchronized void onConnected(Connection newConnection) {
+  /** {@code address} is the server's entry in the client's list. */
+  synchronized void onConnected(Connection newConnection, String address) {
     connection = newConnection;
-    exchanges.keySet().forEach(id -> trimCountsById.putIfAbsent(id, 0));
-    trimCountsById.keySet().retainAll(exchanges.keySet());
-    exchanges.forEach((id, exchange) -> newConnection.send(exchange.createOpeningFrame(id)));
+    serverAddress = address;
+    searchesById.keySet().retainAll(exchanges.keySet());
+    exchanges.forEach(
+        (id, exchange) -> {
+          searchesById.computeIfAbsent(id, unused -> new HistorySearch(serverCount));
+          newConnection.send(exchange.createOpeningFrame(id));
+        });
   }
 
-  /**
-   * Restarts the search of each trimmed subscription. The unresponsive server may have its history,
-   * and a second reply of another server must not count for it.
-   */
-  synchronized void onHandshakeTimeout() {
-    handshakeRetriesById.replaceAll(
-        (id, retryCount) -> {
-          if (retryCount == 0 || trimCountsById.getOrDefault(id, 0) == 0) {
-            return retryCount;
-          }
-          trimCountsById.put(id, 0);
-          return retryCount - 1;
-        });
+  /** Returns whether a subscription waits for the present server to deliver its cursor. */
+  synchronized boolean hasWaitingSubscription() {
+    return !waitingIds.isEmpty();
+  }
+
+  /** Returns whether a trimmed subscription waits for servers that were unreachable. */
+  synchronized boolean hasSuspendedSearch() {
+    return !errorsBySuspendedId.isEmpty();
+  }
+
+  /** Returns whether a suspended search lacks the answer of the server at {@code address}. */
+  synchronized boolean needsAnswerFrom(String address) {
+    return searchesById.entrySet().stream()
+        .anyMatch(
+            entry ->
+                errorsBySuspendedId.containsKey(entry.getKey())
+                    && !entry.getValue().hasAnswered(address));
   }
 
   /** Returns why an exchange needs a new connection, or null if none does or it must wait. */
@@ -136,8 +150,21 @@ final class ExchangeTable {
         : reasonsByDeclinedId.values().iterator().next();
   }
 
-  /** Repeats the declined exchanges at the present server while the client cannot leave it. */
   synchronized void advanceTime(long elapsedMillis) {
+    searchesById.values().forEach(search -> search.advanceTime(elapsedMillis));
+    Map.copyOf(errorsBySuspendedId)
+        .forEach(
+            (id, message) -> {
+              HistorySearch search = searchesById.get(id);
+              if (search != null && search.isExpired()) {
+                failExchange(id, ErrorCode.CURSOR_TRIMMED, message);
+              }
+            });
+    retryDeclinedExchanges(elapsedMillis);
+  }
+
+  /** Repeats the declined exchanges at the present server while the client cannot leave it. */
+  private void retryDeclinedExchanges(long elapsedMillis) {
     millisSinceRetry = reasonsByDeclinedId.isEmpty() ? 0 : millisSinceRetry + elapsedMillis;
     if (millisSinceRetry < RETRY_INTERVAL_MILLIS || !isMoveBlocked()) {
       return;
@@ -164,6 +191,8 @@ final class ExchangeTable {
   synchronized void onDisconnected() {
     connection = null;
     reasonsByDeclinedId.clear();
+    errorsBySuspendedId.clear();
+    waitingIds.clear();
     hasTrimmedCursor = false;
     for (Iterator<Exchange> open = exchanges.values().iterator(); open.hasNext(); ) {
       Exchange exchange = open.next();
@@ -183,33 +212,63 @@ final class ExchangeTable {
       return;
     }
     if (reply instanceof ServerFrame.SubscriptionEvent) {
-      if (trimCountsById.remove(reply.id()) != null) {
-        handshakeRetriesById.put(reply.id(), MAX_HANDSHAKE_RETRY_COUNT);
-      }
+      searchesById.remove(reply.id());
+      waitingIds.remove(reply.id());
     } else if (reply instanceof ServerFrame.Subscribed
         || reply instanceof ServerFrame.SubscribedAfterGap) {
-      handshakeRetriesById.putIfAbsent(reply.id(), MAX_HANDSHAKE_RETRY_COUNT);
+      startedIds.add(reply.id());
+    } else if (reply instanceof ServerFrame.Waiting waiting) {
+      if (waiting.reason().isEmpty()) {
+        waitingIds.remove(reply.id());
+      } else if (exchange.canMoveToCursor()) {
+        waitingIds.add(reply.id());
+      }
     }
     if (reply instanceof ServerFrame.Failure failure) {
-      if ((failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable())
-          || (failure.code() == ErrorCode.CURSOR_TRIMMED
-              && trimCountsById.containsKey(reply.id())
-              && trimCountsById.merge(reply.id(), 1, Integer::sum) < serverCount)) {
-        reasonsByDeclinedId.put(reply.id(), failure.message());
-        hasTrimmedCursor |= failure.code() == ErrorCode.CURSOR_TRIMMED;
-        exchange.onUnavailable(failure.message());
-        return;
-      }
-      removeExchange(reply.id());
-      exchange.onFailure(new MeridelException(failure.code(), failure.message()));
+      handleFailure(exchange, failure);
     } else if (exchange.onReply(reply, frameBuffer)) {
       removeExchange(reply.id());
     }
   }
 
+  private void handleFailure(Exchange exchange, ServerFrame.Failure failure) {
+    long id = failure.id();
+    waitingIds.remove(id);
+    boolean trimmed = failure.code() == ErrorCode.CURSOR_TRIMMED;
+    HistorySearch search = searchesById.get(id);
+    HistorySearch.Action action = HistorySearch.Action.FAIL;
+    if (trimmed && search != null) {
+      action = search.recordTrimmed(serverAddress, startedIds.contains(id));
+    } else if (failure.code() == ErrorCode.UNAVAILABLE && exchange.isRepeatable()) {
+      action = HistorySearch.Action.TRY_NEXT_SERVER;
+    }
+    switch (action) {
+      case FAIL -> failExchange(id, failure.code(), failure.message());
+      case AWAIT_SERVERS -> {
+        errorsBySuspendedId.put(id, failure.message());
+        exchange.onUnavailable(failure.message() + "; waiting for the unreachable servers");
+      }
+      case TRY_NEXT_SERVER -> {
+        reasonsByDeclinedId.put(id, failure.message());
+        hasTrimmedCursor |= trimmed;
+        exchange.onUnavailable(failure.message());
+      }
+    }
+  }
+
+  private void failExchange(long id, ErrorCode code, String message) {
+    Exchange exchange = exchanges.get(id);
+    removeExchange(id);
+    if (exchange != null) {
+      exchange.onFailure(new MeridelException(code, message));
+    }
+  }
+
   private boolean removeExchange(long id) {
-    trimCountsById.remove(id);
-    handshakeRetriesById.remove(id);
+    searchesById.remove(id);
+    startedIds.remove(id);
+    errorsBySuspendedId.remove(id);
+    waitingIds.remove(id);
     reasonsByDeclinedId.remove(id);
     return exchanges.remove(id) != null;
   }

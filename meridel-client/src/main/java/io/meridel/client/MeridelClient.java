@@ -14,6 +14,7 @@ import io.meridel.wire.message.MessageLimits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +53,7 @@ public final class MeridelClient implements AutoCloseable {
 
   private MeridelClient(ClientOptions options) {
     this.options = options;
-    exchanges = new ExchangeTable(options.servers.size());
+    exchanges = new ExchangeTable(Set.copyOf(options.servers).size());
     checkIntervalMillis =
         Math.min(MAX_CHECK_INTERVAL_MILLIS, options.failoverTimeout.toMillis() / 16);
     threads = CallbackExecutors.createExecutor(options.threadFactory);

@@ -22,12 +22,24 @@ final class MoveProbe {
     this.options = options;
   }
 
-  /** Ends any earlier probe, and starts one on a new thread, which runs {@code onAccepted}. */
+  /** Returns the requests for {@code cursors}, and one if there are none. */
+  static List<ClientFrame.CheckMove> createRequests(
+      String currentServer, List<Frontier> cursors, boolean waiting) {
+    return cursors.isEmpty()
+        ? List.of(new ClientFrame.CheckMove(1, currentServer, cursors, waiting))
+        : cursors.stream()
+            .map(cursor -> new ClientFrame.CheckMove(1, currentServer, List.of(cursor), waiting))
+            .toList();
+  }
+
+  /**
+   * Ends any earlier probe, and starts one on a new thread. That runs {@code onAccepted} if {@code
+   * target} accepts the connection and all {@code requests}.
+   */
   void startProbe(
       ServerAddress target,
       ClientFrame.Hello hello,
-      String currentServer,
-      Supplier<List<Frontier>> cursors,
+      Supplier<List<ClientFrame.CheckMove>> requests,
       Runnable onAccepted) {
     cancelProbe();
     runningCount.incrementAndGet();
@@ -36,7 +48,7 @@ final class MoveProbe {
         .newThread(
             () -> {
               try {
-                if (runProbe(target, hello, currentServer, cursors)) {
+                if (runProbe(target, hello, requests)) {
                   onAccepted.run();
                 }
               } catch (IOException | RuntimeException e) {
@@ -61,25 +73,19 @@ final class MoveProbe {
   }
 
   private boolean runProbe(
-      ServerAddress target,
-      ClientFrame.Hello hello,
-      String currentServer,
-      Supplier<List<Frontier>> cursors)
+      ServerAddress target, ClientFrame.Hello hello, Supplier<List<ClientFrame.CheckMove>> requests)
       throws IOException {
     Connection probe = new Connection();
     connection = probe;
     try {
       probe.open(target.resolve(), options.sslEngineFactory, hello);
-      List<Frontier> remaining = cursors.get();
-      do {
-        int count = Math.min(remaining.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);
-        probe.writeFrame(new ClientFrame.CheckMove(1, currentServer, remaining.subList(0, count)));
+      for (ClientFrame.CheckMove request : requests.get()) {
+        probe.writeFrame(request);
         if (!(probe.receiveFrame(ClientProtocol.MAX_HELLO_BYTES).frame()
             instanceof ServerFrame.Done)) {
           return false;
         }
-        remaining = remaining.subList(count, remaining.size());
-      } while (!remaining.isEmpty());
+      }
       return true;
     } finally {
       probe.close("the probe has ended");

@@ -36,29 +36,30 @@ class ExchangeTableTest {
           });
 
   @Test
-  void aStartedSubscriptionEndsAfterFourHandshakeTimeouts() {
+  void aStartedSubscriptionWaitsThirtySecondsForAnUnreachableServer() {
     table.onReply(new ServerFrame.Subscribed(id, Frontier.EMPTY), EMPTY_BUFFER);
+    trimTwiceAtOneServer();
 
-    assertThat(countTimeoutsUntilFailure()).isEqualTo(4);
+    table.advanceTime(29_999);
+    assertThat(errorCodes).isEmpty();
+    assertThat(table.getUnavailableReason()).as("the reason for a reconnection").isNull();
+
+    table.advanceTime(1);
     assertThat(errorCodes).containsExactly(ErrorCode.CURSOR_TRIMMED);
   }
 
   @Test
-  void aNewSubscriptionEndsAfterOneHandshakeTimeout() {
-    assertThat(countTimeoutsUntilFailure()).isEqualTo(1);
+  void aNewSubscriptionDoesNotWaitForAnUnreachableServer() {
+    trimTwiceAtOneServer();
+
     assertThat(errorCodes).containsExactly(ErrorCode.CURSOR_TRIMMED);
   }
 
-  /** Alternates between a server that has trimmed the cursor and an unresponsive one. */
-  private int countTimeoutsUntilFailure() {
-    for (int timeoutCount = 0; timeoutCount < 100; timeoutCount++) {
-      table.onReply(new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed"), EMPTY_BUFFER);
-      if (!errorCodes.isEmpty()) {
-        return timeoutCount;
-      }
-      table.onDisconnected();
-      table.onHandshakeTimeout();
-    }
-    throw new AssertionError("the subscription is open after 100 handshake timeouts");
+  private void trimTwiceAtOneServer() {
+    ServerFrame.Failure failure = new ServerFrame.Failure(id, ErrorCode.CURSOR_TRIMMED, "trimmed");
+    table.onReply(failure, EMPTY_BUFFER);
+    assertThat(errorCodes).isEmpty();
+    table.onDisconnected();
+    table.onReply(failure, EMPTY_BUFFER);
   }
 }

@@ -252,6 +252,30 @@ class SubscribingTest {
   }
 
   @Test
+  void aSubscriptionThatWaitsForItsCursorMovesToAServerThatHasDeliveredIt() throws Exception {
+    try (ScriptedServer first = new ScriptedServer();
+        ScriptedServer second = new ScriptedServer();
+        MeridelClient moving =
+            MeridelClient.connect(first.getAddress() + "," + second.getAddress())) {
+      CompletableFuture<ClientSubscription> opened =
+          CompletableFuture.supplyAsync(
+              () -> moving.subscribe(new SubscriptionOptions(), messages::add));
+      long id = first.takeFrame(ClientFrame.Subscribe.class).id();
+      first.sendFrame(new ServerFrame.Waiting(id, "the cursor is ahead"));
+      first.sendFrame(new ServerFrame.Subscribed(id, START));
+      opened.get();
+
+      ClientFrame.CheckMove declined = second.takeFrame(ClientFrame.CheckMove.class);
+      assertThat(declined.waiting()).isTrue();
+      assertThat(declined.cursors()).containsExactly(START);
+      second.sendFrame(new ServerFrame.Failure(declined.id(), ErrorCode.UNAVAILABLE, "behind"));
+      second.sendFrame(new ServerFrame.Done(second.takeFrame(ClientFrame.CheckMove.class).id()));
+
+      assertThat(second.takeFrame(ClientFrame.Subscribe.class).cursor()).isEqualTo(START);
+    }
+  }
+
+  @Test
   void aNewSubscriptionContinuesAtAServerThatHasItsMessages() throws Exception {
     try (ScriptedServer first = new ScriptedServer();
         ScriptedServer second = new ScriptedServer();

@@ -424,12 +424,20 @@ public final class SessionPins implements SessionHistory {
       }
       journal.append(pins.putCopy(pin.withLimit(0, true)));
       dirtyKeys.add(parseName(pin.name()));
-      context.logWarning(
-          "the unacknowledged messages of persistent sessions exceed "
-              + quotaBytes
-              + " bytes; those of client "
-              + parseName(pin.name()).clientId()
-              + " now last only as long as the history");
+      context.logWarning(formatQuotaWarning(pin.name(), quotaBytes));
     }
+  }
+
+  static String formatQuotaWarning(String pinName, long quotaBytes) {
+    return WaitingReaders.isPinName(pinName)
+        ? "the spill files exceed "
+            + quotaBytes
+            + " bytes; the unread messages of a subscription whose cursor is ahead of this server"
+            + " now last only as long as the history"
+        : "the unacknowledged messages of persistent sessions exceed "
+            + quotaBytes
+            + " bytes; those of client "
+            + parseName(pinName).clientId()
+            + " now last only as long as the history";
   }
 }

@@ -62,11 +62,22 @@ public final class ClientPlacement {
         && findMoveReason() == null;
   }
 
+  /** Returns whether {@code server} is in this site, even if its link is not up yet. */
+  public boolean isSitePeer(String server) {
+    Peer peer = links.find(Ids.hashName(server));
+    return peer != null && peer.isLocal();
+  }
+
+  /** Returns whether the history of subscribers keeps backlog out of the log. */
+  public boolean isBlocked() {
+    return context.getLoad().getGrantBasis() == GrantBasis.BLOCKED;
+  }
+
   /** The lag of a single subscriber may be that of its app. */
   private boolean isLagging() {
     ServerState state = links.getState(context.getSelfId());
     GrantBasis basis = context.getLoad().getGrantBasis();
-    return basis == GrantBasis.BLOCKED
+    return isBlocked()
         || (basis == GrantBasis.SEVERAL_SUBSCRIBERS
             && context.getLoad().getPacingLagMicros() >= OutlierDetector.MIN_OUTLIER_DELAY_MICROS)
         || ((state.ejected() || election.isCatchingUp())

@@ -189,8 +189,13 @@ public interface Node {
   /** Returns why clients should move to a site peer, or null if they should stay. */
   @Nullable String findMoveReason();
 
-  /** Returns whether this server accepts sends, and a client of {@code server} may move here. */
-  boolean canTakeClientOf(String server);
+  /**
+   * Returns whether a client of {@code server} may move here, and then keeps the history after its
+   * {@code cursors} until it arrives.
+   *
+   * @param waiting whether {@code server} has not delivered one of {@code cursors}
+   */
+  boolean acceptMove(String server, List<Frontier> cursors, boolean waiting);
 
   NodeStatus getStatus();
 

@@ -57,6 +57,7 @@ import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.core.subscription.BatchSource;
+import io.meridel.core.subscription.CursorLocator;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
@@ -149,7 +150,15 @@ public final class NodeAssembly implements ReplicatedState {
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
-    leases = new HistoryLeases(context, journal, links, budget, ledger, subscriptions);
+    leases =
+        new HistoryLeases(
+            context,
+            new CursorLocator(journal, streams),
+            segments,
+            links,
+            budget,
+            ledger,
+            subscriptions);
     BacklogAdmission backlogAdmission =
         new BacklogAdmission(
             streams, budget, leases, deliverer::getHeldBytes, deliverer::computeHeldShare);

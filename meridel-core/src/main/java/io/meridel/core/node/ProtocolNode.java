@@ -348,7 +348,8 @@ public final class ProtocolNode implements Node {
   public boolean attachSubscriber(long id, Frontier cursor) {
     boolean hasHistory = parts.streams.implies(cursor, parts.retention.pins.getFloor());
     if (hasHistory) {
-      parts.leases.getOwnSubscribers().addSubscriber(id);
+      parts.leases.getOwnSubscribers().addSubscriber(id, cursor);
+      parts.leases.getMoveLeases().completeMove(cursor);
     }
     return hasHistory;
   }
@@ -360,13 +361,12 @@ public final class ProtocolNode implements Node {
 
   @Override
   public @Nullable String findMoveReason() {
-    return parts.control.placement.findMoveReason();
+    return new ClientMoves(parts).findMoveReason();
   }
 
   @Override
-  public boolean canTakeClientOf(String server) {
-    return parts.admission.findSendBlockReason() == null
-        && parts.control.placement.canTakeClientOf(server);
+  public boolean acceptMove(String server, List<Frontier> cursors, boolean waiting) {
+    return new ClientMoves(parts).acceptMove(server, cursors, waiting);
   }
 
   @Override

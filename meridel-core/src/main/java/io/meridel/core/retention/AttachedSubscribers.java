@@ -4,8 +4,12 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
+import io.meridel.core.subscription.CursorLocator;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.RetentionFrame;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +20,9 @@ import java.util.Set;
  * The subscribers of this server, by ids that stay the same at any server. It lists them to its
  * site peers, whose {@link HistoryLeases} keep their history if it fails. Two of those, its
  * <em>holders</em>, keep it for longer.
+ *
+ * <p>A subscriber that waits for its cursor is not listed, since this server may never serve it. So
+ * its lease at the peers continues.
  */
 public final class AttachedSubscribers {
   private static final int HOLDER_COUNT = 2;
@@ -31,9 +38,17 @@ public final class AttachedSubscribers {
 
   private final Context context;
   private final Links links;
+  private final CursorLocator locator;
 
   /** A client's old connection can end after its new one has begun. */
   private final Map<Long, Integer> attachmentCountsById = new LinkedHashMap<>();
+
+  private final Map<Long, Frontier> awaitedCursorsById = new HashMap<>();
+
+  /**
+   * Their cursors were delivered at the last check. One that a baseline passed ends by the next.
+   */
+  private final Set<Long> startingIds = new HashSet<>();
 
   private final Set<Peer> duePeers = new LinkedHashSet<>();
   private List<Recipient> recipients = List.of();
@@ -41,24 +56,30 @@ public final class AttachedSubscribers {
   private long checkedAtMicros;
   private long sentAtMicros;
 
-  public AttachedSubscribers(Context context, Links links) {
+  public AttachedSubscribers(Context context, Links links, CursorLocator locator) {
+    this.locator = locator;
     this.context = context;
     this.links = links;
   }
 
-  /** Notes a subscriber for which this server has the history. */
-  public void addSubscriber(long id) {
-    changed |= attachmentCountsById.merge(id, 1, Integer::sum) == 1;
+  /** Notes a subscriber whose {@code cursor} is not trimmed. */
+  public void addSubscriber(long id, Frontier cursor) {
+    attachmentCountsById.merge(id, 1, Integer::sum);
+    clearWait(id);
+    if (!locator.isDelivered(cursor)) {
+      awaitedCursorsById.put(id, cursor);
+    }
   }
 
   public void removeSubscriber(long id) {
-    changed |=
-        attachmentCountsById.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1)
-            == null;
+    if (attachmentCountsById.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1)
+        == null) {
+      clearWait(id);
+    }
   }
 
   boolean contains(long id) {
-    return attachmentCountsById.containsKey(id);
+    return attachmentCountsById.containsKey(id) && !awaitedCursorsById.containsKey(id);
   }
 
   void onQuery(Peer sender) {
@@ -71,17 +92,38 @@ public final class AttachedSubscribers {
             + MICROS_PER_LISTED_ID * attachmentCountsById.size() * recipients.size();
     if (context.getAge(checkedAtMicros) >= intervalMicros) {
       checkedAtMicros = context.getNow();
+      updateWaits();
       updateRecipients();
     }
     if (duePeers.isEmpty()) {
       return;
     }
-    List<Long> ids = attachmentCountsById.keySet().stream().limit(MAX_LISTED_COUNT).toList();
+    List<Long> ids =
+        attachmentCountsById.keySet().stream()
+            .filter(this::contains)
+            .limit(MAX_LISTED_COUNT)
+            .toList();
     for (Peer peer : duePeers) {
       boolean holder = recipients.contains(new Recipient(peer, peer.getEpoch(), true));
       peer.send(new RetentionFrame.SubscriberList(holder, ids));
     }
     duePeers.clear();
+  }
+
+  private void clearWait(long id) {
+    awaitedCursorsById.remove(id);
+    startingIds.remove(id);
+    changed = true;
+  }
+
+  private void updateWaits() {
+    List.copyOf(startingIds).forEach(this::clearWait);
+    awaitedCursorsById.forEach(
+        (id, cursor) -> {
+          if (locator.isDelivered(cursor)) {
+            startingIds.add(id);
+          }
+        });
   }
 
   private void updateRecipients() {

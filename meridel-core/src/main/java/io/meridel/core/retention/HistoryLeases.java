@@ -7,6 +7,7 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
+import io.meridel.core.subscription.CursorLocator;
 import io.meridel.wire.peer.RetentionFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ import java.util.Set;
  * <p>A <em>lease</em> begins when the link to that peer fails, and covers all that this server has
  * delivered since shortly before. It ends when each of the peer's {@link AttachedSubscribers} is
  * attached to some server of the site, or after a timeout. Backlog waits only while it would push a
- * lease out of the history that is always kept, and never for a live peer.
+ * lease out of the history that is always kept, and for a live peer only as {@link MoveLeases}
+ * says.
  */
 public final class HistoryLeases {
   /** The time in which a running client fails over. */
@@ -31,6 +33,11 @@ public final class HistoryLeases {
 
   /** An app that has failed with its server may never return, so only two peers wait for it. */
   private static final long HOLDER_LEASE_MICROS = 30 * SECOND;
+
+  /**
+   * A restarted server keeps all history until the subscribers that had pinned it can reconnect.
+   */
+  private static final long RESTART_LEASE_MICROS = 2 * SECOND;
 
   /** The lag of a member behind its view, and of a live subscriber behind that member. */
   private static final long COVERED_LAG_MICROS = Timing.MAX_MEMBER_LAG_MICROS + 2 * SECOND;
@@ -63,6 +70,8 @@ public final class HistoryLeases {
 
   private final Context context;
   private final Journal journal;
+  private final SegmentTable segments;
+  private final MoveLeases moveLeases;
   private final Links links;
   private final Watermarks watermarks;
   private final SpaceLedger ledger;
@@ -78,28 +87,60 @@ public final class HistoryLeases {
 
   private long queriedAtMicros;
   private long pausedUntilMicros;
+  private long stallNoticeAtMicros;
+  private boolean stalled;
+
+  /** The maximum before the first tick, which follows the recovery. */
+  private long restartLeaseExpiryMicros = Long.MAX_VALUE;
 
   /** The result of {@link #findProtectedIndex} in this tick, or -1. */
   private long protectedIndex = -1;
 
   public HistoryLeases(
       Context context,
-      Journal journal,
+      CursorLocator locator,
+      SegmentTable segments,
       Links links,
       Budget budget,
       SpaceLedger ledger,
       HistoryReaders readers) {
     this.context = context;
-    this.journal = journal;
+    this.journal = locator.journal();
+    this.segments = segments;
+    this.moveLeases = new MoveLeases(context, locator);
     this.links = links;
     this.watermarks = new Watermarks(budget);
     this.ledger = ledger;
     this.readers = readers;
-    this.ownSubscribers = new AttachedSubscribers(context, links);
+    this.ownSubscribers = new AttachedSubscribers(context, links, locator);
   }
 
   public AttachedSubscribers getOwnSubscribers() {
     return ownSubscribers;
+  }
+
+  public MoveLeases getMoveLeases() {
+    return moveLeases;
+  }
+
+  /** Returns whether a slow subscriber has filled the log of this server, which has live ones. */
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  /**
+   * Tells the site peers of a stall while they still have the history of the live subscribers.
+   *
+   * @param blocked whether subscribers' history has filled the log
+   * @param pinIndex the first journal index of that history
+   */
+  void updateStall(boolean blocked, long pinIndex) {
+    stalled = blocked && readers.hasLiveReaderAfter(pinIndex);
+    if (stalled && context.getAge(stallNoticeAtMicros) >= Timing.RETRY_INTERVAL_MICROS) {
+      stallNoticeAtMicros = context.getNow();
+      RetentionFrame notice = new RetentionFrame.StallNotice(journal.getDurableHead().delivered());
+      links.getLiveSitePeers().forEach(peer -> peer.send(notice));
+    }
   }
 
   /** Returns whether backlog, which the caller has, must wait for a lease. */
@@ -109,7 +150,10 @@ public final class HistoryLeases {
             && ledger.getDeliveredBytes() - leases.getFirst().start.deliveredBytes()
                 > watermarks.getMinHistoryBytes();
     pausedUntilMicros = waits ? context.getNow() + Timing.REFRESH_INTERVAL_MICROS / 2 : 0;
-    return waits;
+    long moveIndex = moveLeases.getLeasedIndex();
+    return waits
+        || (moveIndex != Long.MAX_VALUE
+            && segments.findBoundary(moveIndex, watermarks.getMinHistoryBytes()) != Long.MAX_VALUE);
   }
 
   /** Returns whether any backlog waits for the subscribers of a failed peer. */
@@ -120,6 +164,13 @@ public final class HistoryLeases {
   /** Returns the first record that only live traffic may trim, or the maximum. */
   long getLeasedIndex() {
     return leases.isEmpty() ? Long.MAX_VALUE : leases.getFirst().start.index();
+  }
+
+  /** Returns the first record that nothing may trim now, or the maximum. */
+  long findTrimLimitIndex() {
+    return context.getNow() < restartLeaseExpiryMicros
+        ? journal.getFirstIndex()
+        : Math.min(findProtectedIndex(), moveLeases.getLeasedIndex());
   }
 
   /** Returns the first unread record that even live traffic must not trim, or the maximum. */
@@ -133,6 +184,8 @@ public final class HistoryLeases {
   public void onFrame(Peer sender, RetentionFrame frame) {
     switch (frame) {
       case RetentionFrame.SubscriberQuery _ -> ownSubscribers.onQuery(sender);
+      case RetentionFrame.StallNotice notice ->
+          moveLeases.onStallNotice(sender.getId(), notice.delivered());
       case RetentionFrame.SubscriberList list -> {
         startLeases();
         for (Lease lease : leases) {
@@ -149,7 +202,10 @@ public final class HistoryLeases {
 
   public void tick() {
     protectedIndex = -1;
+    restartLeaseExpiryMicros =
+        Math.min(restartLeaseExpiryMicros, context.getNow() + RESTART_LEASE_MICROS);
     ownSubscribers.tick();
+    moveLeases.tick();
     sampleDeliveries();
     startLeases();
     leases.forEach(lease -> lease.detachedIds.removeIf(ownSubscribers::contains));

@@ -9,4 +9,7 @@ public interface HistoryReaders {
 
   /** Returns the lowest journal index that one needs that has not stalled, or the maximum. */
   long findProtectedIndex();
+
+  /** Returns whether one follows the deliveries, and needs nothing up to {@code journalIndex}. */
+  boolean hasLiveReaderAfter(long journalIndex);
 }

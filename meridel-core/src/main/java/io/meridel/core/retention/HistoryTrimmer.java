@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the floor passes a delivery record only if the history from that record on exceeds
  * {@link Watermarks#getMinHistoryBytes}, or if the log would otherwise stop for good. It passes the
- * {@link HistoryLeases} only if live traffic needs the space. It never passes a subscriber of this
- * server that keeps reading.
+ * {@link HistoryLeases} only if live traffic needs the space, and never {@link
+ * HistoryLeases#findTrimLimitIndex}. It never passes a subscriber of this server that keeps
+ * reading.
  */
 public final class HistoryTrimmer {
   private final Journal journal;
@@ -45,7 +46,7 @@ public final class HistoryTrimmer {
     if (trimming || !ledger.isCurrent()) {
       return true;
     }
-    long limitIndex = Math.min(pinIndex, leases.findProtectedIndex());
+    long limitIndex = Math.min(pinIndex, leases.findTrimLimitIndex());
     HistoryFloor.Point point =
         findStep(
             requestedBytes,
@@ -71,7 +72,7 @@ public final class HistoryTrimmer {
     if (segments.getHistoryBytes() >= watermarks.getMinHistoryBytes() + budget.getUnitBytes() / 2) {
       return true;
     }
-    long limitIndex = Math.min(pinIndex, leases.findProtectedIndex());
+    long limitIndex = Math.min(pinIndex, leases.findTrimLimitIndex());
     HistoryFloor.Point point =
         findStep(budget.getUnitBytes(), 0, limitIndex, budget.getFreeBytes());
     if (point != null) {

@@ -25,6 +25,7 @@ public final class ReaderPin {
 
   private long targetSetAtMicros;
 
+  private long fullUntilMicros;
   private long blockedSinceMicros;
   private long blockedUntilMicros;
 
@@ -63,7 +64,12 @@ public final class ReaderPin {
     updateIndex(missingBytes);
     boolean pinning =
         index != Long.MAX_VALUE || budget.getSubscriptionBytes() > budget.getLimitBytes() / 2;
-    if ((pinning && !budget.hasFreeSpace()) || leases.isPausingBacklog()) {
+    boolean full = pinning && !budget.hasFreeSpace();
+    fullUntilMicros = full ? context.getNow() + MAX_UNBLOCKED_MICROS : fullUntilMicros;
+    leases.updateStall(
+        context.getNow() < fullUntilMicros,
+        index == Long.MAX_VALUE ? journal.getFirstIndex() : index);
+    if (full || leases.isPausingBacklog()) {
       if (context.getNow() >= blockedUntilMicros) {
         blockedSinceMicros = context.getNow();
       }

@@ -186,6 +186,19 @@ public final class Subscriptions implements HistoryReaders {
         .reduce(cursorLeases.findLowestIndex(), Math::min);
   }
 
+  @Override
+  public boolean hasLiveReaderAfter(long journalIndex) {
+    return open.getDormantCountsByIndex().containsKey(journal.getDurableEnd())
+        || open.getActive().keySet().stream()
+            .anyMatch(
+                subscription ->
+                    subscription.hasStarted()
+                        && subscription.getNeededIndex() > journalIndex
+                        && computeReadLag(subscription.getJournalIndex())
+                                + subscription.getReportedLag()
+                            < MAX_LIVE_LAG);
+  }
+
   /** Time in which there was nothing to read is no pause, although nobody polls during it. */
   private long computePause(JournalSubscription subscription) {
     return Math.min(

@@ -197,10 +197,14 @@ final class NativeRequests {
                           ? PreviousServers.NONE
                           : firstServer),
               frontier -> new ServerFrame.CurrentFrontier(id, frontier));
-      case ClientFrame.CheckMove(long id, String currentServer, List<Frontier> cursors) ->
+      case ClientFrame.CheckMove(
+              long id,
+              String currentServer,
+              List<Frontier> cursors,
+              boolean waiting) ->
           runQuery(
               id,
-              () -> services.queries.checkMove(currentServer, cursors),
+              () -> services.queries.checkMove(currentServer, cursors, waiting),
               _ -> new ServerFrame.Done(id));
       case ClientFrame.GetStatus(long id) ->
           runQuery(id, services.statusSource, json -> new ServerFrame.Json(id, json));

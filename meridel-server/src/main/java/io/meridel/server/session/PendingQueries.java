@@ -1,7 +1,6 @@
 package io.meridel.server.session;
 
 import io.meridel.core.NodeListener;
-import io.meridel.core.Subscription;
 import io.meridel.core.node.Node;
 import io.meridel.core.retained.RetainedSnapshot;
 import io.meridel.server.loop.NodeLoop;
@@ -120,25 +119,18 @@ final class PendingQueries implements NodeListener {
   }
 
   /** See {@link ClientFrame.CheckMove}. */
-  CompletableFuture<Boolean> checkMove(String currentServer, List<Frontier> cursors) {
+  CompletableFuture<Boolean> checkMove(
+      String currentServer, List<Frontier> cursors, boolean waiting) {
     SessionException.checkLimit(
         "cursors in a request", cursors.size(), ClientFrame.CheckMove.MAX_CURSOR_COUNT);
     return loop.call(
         node -> {
-          if (!node.canTakeClientOf(currentServer)) {
+          if (!node.acceptMove(currentServer, cursors, waiting)) {
             throw new SessionException(
                 ErrorCode.UNAVAILABLE,
-                "this server refuses sends, lags, or is cut off from the client's server");
-          }
-          Subscription earliest = node.openSubscription(new Subscription.Start.Earliest(), false);
-          Frontier floor = earliest.getCursor();
-          earliest.close();
-          for (Frontier cursor : cursors) {
-            CausalOrder order = node.compareTokens(floor, cursor);
-            if (order != CausalOrder.BEFORE && order != CausalOrder.EQUAL) {
-              throw new SessionException(
-                  ErrorCode.UNAVAILABLE, "this server may lack the history after a cursor");
-            }
+                "this server refuses sends, lags, is cut off from "
+                    + currentServer
+                    + ", or cannot resume after a cursor");
           }
           return true;
         });

@@ -41,6 +41,7 @@ public final class SimulatedSubscriber {
   private SimulatedServer server;
   private Subscription.Start start;
   private @Nullable Session session;
+  private @Nullable SubscriberFailover failover;
   private Consumer<Delivery> listener = delivery -> {};
   private long microsPerMessage;
   private long busyUntilMicros;
@@ -88,6 +89,13 @@ public final class SimulatedSubscriber {
     }
     server = target;
     reconnect();
+  }
+
+  /** Lets it change between the servers of its site as the Java client does. */
+  public void enableFailover() {
+    failover = new SubscriberFailover(this, simulation.getSite(server.getSiteIndex() + 1));
+    simulation.repeat(
+        () -> SubscriberFailover.TICK_MILLIS * EventQueue.MILLISECOND, failover::tick);
   }
 
   public void setListener(Consumer<Delivery> listener) {
@@ -145,6 +153,10 @@ public final class SimulatedSubscriber {
 
   boolean isAtHead() {
     return session != null && session.isAtHead();
+  }
+
+  Frontier getCursor() {
+    return start instanceof Subscription.Start.After after ? after.cursor() : Frontier.EMPTY;
   }
 
   /** Continues as a new app, whose history has a gap at its start. */
@@ -209,6 +221,9 @@ public final class SimulatedSubscriber {
     }
 
     void close() {
+      if (closed) {
+        return;
+      }
       closed = true;
       process.execute(
           () -> {
@@ -246,8 +261,12 @@ public final class SimulatedSubscriber {
           case Subscription.Messages messages -> readMessages(messages);
           case Subscription.ViewChange view -> handleView(view);
           case Subscription.Lost lost -> setCursor(lost.cursor());
-          case Subscription.Trimmed _ when simulation.getSettings().trimsHistory ->
+          case Subscription.Trimmed _ when simulation.getSettings().trimsHistory -> {
+            close();
+            if (failover == null || !failover.continueAfterTrim()) {
               restartAtEarliest();
+            }
+          }
           case Subscription.Trimmed trimmed ->
               throw new AssertionError(
                   history.getName() + " at " + server + " got " + trimmed + " for " + start);
@@ -322,6 +341,9 @@ public final class SimulatedSubscriber {
         history.recordDelivery(stamp, 0);
         setCursor(cursor);
         deliveries.add(delivery);
+        if (failover != null) {
+          failover.resetSearch();
+        }
         busyUntilMicros = Math.max(busyUntilMicros, environment.getNowMicros()) + microsPerMessage;
         listener.accept(delivery);
         if (closed && sequence + 1 < endSequence) {

@@ -80,7 +80,7 @@ class ClientMoveScenarioTest {
           SimulatedServer source = currentServer.get();
           if (source.getNode().findMoveReason() != null) {
             scenario.simulation.getSite(source.getSiteIndex() + 1).stream()
-                .filter(target -> target.getNode().canTakeClientOf(source.getName()))
+                .filter(target -> target.getNode().acceptMove(source.getName(), List.of(), false))
                 .findFirst()
                 .ifPresent(move);
           }

@@ -295,9 +295,13 @@ public sealed interface ClientFrame {
    * Asks whether a client of {@code currentServer} can move here without harm: this server accepts
    * sends, does not lag, has that one in its view or as a live site peer, and has the history after
    * {@code cursors}. {@code Done} or {@code UNAVAILABLE} follows.
+   *
+   * @param waiting whether {@code currentServer} has not delivered a cursor. This server must then
+   *     have delivered {@code cursors}, and may lag or refuse sends.
    */
   @Tag(50)
-  record CheckMove(long id, String currentServer, List<Frontier> cursors) implements ClientFrame {
+  record CheckMove(long id, String currentServer, List<Frontier> cursors, boolean waiting)
+      implements ClientFrame {
     /** A frame has space for only one cursor of the largest size. */
     public static final int MAX_CURSOR_COUNT = 1;
   }

@@ -1,5 +1,6 @@
 package io.meridel.wire.peer;
 
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
@@ -16,4 +17,13 @@ public sealed interface RetentionFrame extends PeerFrame {
   /** Asks for a current {@link SubscriberList}. */
   @Tag(91)
   record SubscriberQuery() implements RetentionFrame {}
+
+  /**
+   * A slow subscriber has filled the sender's log, and its live subscribers need another server.
+   * The sender repeats it while that holds.
+   *
+   * @param delivered the sender's delivered frontier, which those subscribers reach
+   */
+  @Tag(92)
+  record StallNotice(Frontier delivered) implements RetentionFrame {}
 }
