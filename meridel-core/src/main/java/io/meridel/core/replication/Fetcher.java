@@ -238,7 +238,7 @@ final class Fetcher implements InventorySender.Upstreams {
       return null;
     }
     Standbys standbys = fetch.getStandbys();
-    Source best = standbys.findBest(source -> source.isRemote() && !source.isForwarded());
+    Source best = standbys.findBestRemote();
     return best == null
         ? null
         : new InventorySender.Upstream(best.peer().getId(), standbys.getSequence(best));

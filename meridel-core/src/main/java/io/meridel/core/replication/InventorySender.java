@@ -101,10 +101,10 @@ final class InventorySender {
   }
 
   /**
-   * Notes that a server of another site has {@code received} of {@code stream}. Reports the stream
-   * again, unless the last report named an upstream server that is as good.
+   * Notes that {@code upstream}, a server of another site, has {@code received} of {@code stream}.
+   * Reports the stream again, unless the last report named an upstream server that is as good.
    */
-  void onUpstreamProgress(StreamState stream, long received) {
+  void onUpstreamProgress(StreamState stream, Peer upstream, long received) {
     Change change = changesByStream.get(stream.getId());
     if (change != null && change.describedAt == 0) {
       // No neighbour has been sent the current version.
@@ -112,13 +112,12 @@ final class InventorySender {
     }
     Upstream reported = change == null ? null : change.upstream;
     Peer peer = reported == null ? null : links.find(reported.server());
-    if (reported == null || peer == null || peer.hasMissedPing()) {
+    if (reported == null
+        || peer == null
+        || peer.hasMissedPing()
+        || (received > reported.received()
+            && (!upstream.getState().ejected() || peer.getState().ejected()))) {
       assignVersion(stream);
-    } else if (received > reported.received()) {
-      Upstream best = upstreams.findUpstream(stream);
-      if (best != null && best.received() > reported.received()) {
-        assignVersion(stream);
-      }
     }
   }
 

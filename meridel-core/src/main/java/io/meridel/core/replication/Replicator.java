@@ -297,7 +297,7 @@ public final class Replicator {
     boolean starts = fetcher.onProgress(stream, neighbour, progress);
     if (!neighbour.isLocal() && progress.received() > stream.getReceived()) {
       // This server can now forward a request, and its site's gateway may have no other route.
-      inventorySender.onUpstreamProgress(stream, progress.received());
+      inventorySender.onUpstreamProgress(stream, neighbour, progress.received());
       if (starts) {
         inventorySender.announce(stream, true, false);
       }

@@ -3,9 +3,10 @@ package io.meridel.core.replication;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -17,18 +18,15 @@ import org.jspecify.annotations.Nullable;
  * source expires unless a report or an offer renews it.
  */
 final class Standbys {
-  /** Fit servers first, then the shortest path, the longest prefix and the latest report. */
-  private static final Comparator<Map.Entry<Source, Lead>> PREFERENCE =
-      Comparator.<Map.Entry<Source, Lead>, Boolean>comparing(
-              entry -> !entry.getKey().peer().getState().ejected())
-          .thenComparing(entry -> !entry.getKey().isForwarded())
-          .thenComparing(entry -> entry.getKey().peer().isLocal())
-          .thenComparingLong(entry -> entry.getValue().getSequence())
-          .thenComparingLong(entry -> entry.getValue().getReportedAt());
-
   private final Context context;
   private final StreamState stream;
-  private final Map<Source, Lead> leads = new LinkedHashMap<>();
+  private final Map<Source, Lead> localLeads = new LinkedHashMap<>();
+  private final Map<Source, Lead> remoteLeads = new LinkedHashMap<>();
+  private final Map<Source, Lead> forwardedLeads = new LinkedHashMap<>();
+
+  /** By the length of the path, so that a search usually ends before the many forwarded sources. */
+  private final List<Map<Source, Lead>> leadsByPath =
+      List.of(localLeads, remoteLeads, forwardedLeads);
 
   /** Only the latest upstream server of each relay counts, so the sources grow with the links. */
   private final Map<Peer, Source> forwardedByPeer = new HashMap<>();
@@ -42,28 +40,28 @@ final class Standbys {
     if (sequence > stream.getReceived()) {
       Source previous = source.isForwarded() ? forwardedByPeer.put(source.peer(), source) : null;
       if (previous != null && !previous.equals(source)) {
-        leads.remove(previous);
+        forwardedLeads.remove(previous);
       }
-      leads
+      getLeads(source)
           .computeIfAbsent(source, _ -> new Lead())
           .recordReport(sequence, stream.getReceived(), context.getNow());
     } else {
-      leads.remove(source);
+      getLeads(source).remove(source);
     }
   }
 
   void removeIf(Predicate<Source> condition) {
-    leads.keySet().removeIf(condition);
+    leadsByPath.forEach(leads -> leads.keySet().removeIf(condition));
   }
 
   /** Returns the prefix that {@code source} has, or 0 if it is not known to be ahead. */
   long getSequence(Source source) {
-    Lead lead = leads.get(source);
+    Lead lead = getLeads(source).get(source);
     return lead == null ? 0 : lead.getSequence();
   }
 
   long measureLeadDuration(Source source) {
-    Lead lead = leads.get(source);
+    Lead lead = getLeads(source).get(source);
     return lead == null
         ? 0
         : Math.min(
@@ -71,16 +69,55 @@ final class Standbys {
             context.getAge(source.peer().getLiveSince()));
   }
 
-  /** Returns the best responsive source that is ahead and meets {@code condition}, or null. */
+  /**
+   * Returns the best responsive source that is ahead and meets {@code condition}, or null: fit
+   * servers first, then the shortest path, the longest prefix and the latest report.
+   */
   @Nullable Source findBest(Predicate<Source> condition) {
-    if (leads.isEmpty()) {
-      return null;
+    Source ejected = null;
+    for (Map<Source, Lead> leads : leadsByPath) {
+      Source best = findBest(leads, condition);
+      if (best != null && !isEjected(best)) {
+        return best;
+      }
+      ejected = ejected == null ? best : ejected;
     }
-    leads.entrySet().removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
+    return ejected;
+  }
+
+  /** Returns the best server of another site that serves the stream from its own log, or null. */
+  @Nullable Source findBestRemote() {
+    return findBest(remoteLeads, _ -> true);
+  }
+
+  /** Visits each source that is ahead, with the prefix that it has. */
+  void forEach(ObjLongConsumer<Source> visitor) {
+    for (Map<Source, Lead> leads : leadsByPath) {
+      leads.entrySet().removeIf(this::isObsolete);
+      leads.forEach((source, lead) -> visitor.accept(source, lead.getSequence()));
+    }
+  }
+
+  boolean isAnyAhead() {
+    for (Map<Source, Lead> leads : leadsByPath) {
+      for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
+        if (!isObsolete(entry) && entry.getKey().peer().isResponsive()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Source findBest(Map<Source, Lead> leads, Predicate<Source> condition) {
     Map.Entry<Source, Lead> best = null;
-    for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
-      if (entry.getKey().peer().isResponsive()
-          && (best == null || PREFERENCE.compare(entry, best) > 0)
+    for (Iterator<Map.Entry<Source, Lead>> entries = leads.entrySet().iterator();
+        entries.hasNext(); ) {
+      Map.Entry<Source, Lead> entry = entries.next();
+      if (isObsolete(entry)) {
+        entries.remove();
+      } else if ((best == null || isBetter(entry, best))
+          && entry.getKey().peer().isResponsive()
           && condition.test(entry.getKey())) {
         best = entry;
       }
@@ -88,23 +125,32 @@ final class Standbys {
     return best == null ? null : best.getKey();
   }
 
-  /** Visits each source with the prefix that it has. */
-  void forEach(ObjLongConsumer<Source> visitor) {
-    leads.forEach((source, lead) -> visitor.accept(source, lead.getSequence()));
-  }
-
-  boolean isAnyAhead() {
-    for (Map.Entry<Source, Lead> entry : leads.entrySet()) {
-      if (!isObsolete(entry.getKey(), entry.getValue()) && entry.getKey().peer().isResponsive()) {
-        return true;
-      }
+  private static boolean isBetter(Map.Entry<Source, Lead> entry, Map.Entry<Source, Lead> other) {
+    if (isEjected(entry.getKey()) != isEjected(other.getKey())) {
+      return isEjected(other.getKey());
     }
-    return false;
+    Lead lead = entry.getValue();
+    Lead otherLead = other.getValue();
+    return lead.getSequence() == otherLead.getSequence()
+        ? lead.getReportedAt() > otherLead.getReportedAt()
+        : lead.getSequence() > otherLead.getSequence();
   }
 
-  private boolean isObsolete(Source source, Lead lead) {
+  private static boolean isEjected(Source source) {
+    return source.peer().getState().ejected();
+  }
+
+  private Map<Source, Lead> getLeads(Source source) {
+    if (source.isForwarded()) {
+      return forwardedLeads;
+    }
+    return source.isRemote() ? remoteLeads : localLeads;
+  }
+
+  private boolean isObsolete(Map.Entry<Source, Lead> entry) {
+    Lead lead = entry.getValue();
     return lead.getSequence() <= stream.getReceived()
-        || (source.isForwarded()
+        || (entry.getKey().isForwarded()
             && context.getAge(lead.getReportedAt()) > StreamFetch.IDLE_TIMEOUT_MICROS);
   }
 }
