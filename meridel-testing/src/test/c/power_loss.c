@@ -78,13 +78,15 @@ static int list_entries(const char *descriptor_path, FILE *output) {
 }
 
 int fsync(int descriptor) {
-  char descriptor_path[PATH_MAX], partial_path[PATH_MAX], synced_path[PATH_MAX];
+  char descriptor_path[PATH_MAX], partial_path[PATH_MAX], synced_path[PATH_MAX], partial_suffix[32];
   struct stat status;
   if (fstat(descriptor, &status) != 0) {
     return -1;
   }
   snprintf(descriptor_path, sizeof descriptor_path, "/proc/self/fd/%d", descriptor);
-  format_state_path(partial_path, status.st_ino, "partial");
+  /* Servers share the parent of their data directories. */
+  snprintf(partial_suffix, sizeof partial_suffix, "partial-%d", getpid());
+  format_state_path(partial_path, status.st_ino, partial_suffix);
   format_state_path(synced_path, status.st_ino, "synced");
   pthread_mutex_lock(&locks[status.st_ino % LOCK_COUNT]);
   for (int complete = 0; !complete;) {

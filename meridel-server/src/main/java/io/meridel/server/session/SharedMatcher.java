@@ -2,7 +2,6 @@ package io.meridel.server.session;
 
 import io.meridel.core.Subscription;
 import io.meridel.core.subscription.FilterTrie;
-import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
@@ -44,9 +43,9 @@ final class SharedMatcher {
   /** With less input, waking another thread costs more than it saves. */
   private static final long MIN_INPUT_BYTES_TO_OFFLOAD = 1 << 20;
 
-  private static final long MIN_BACKLOG_AGE_MILLIS = 2_000;
+  /** The matches in a batch that is this old wait up to the delay for others to share a write. */
+  private static final long MIN_DEFERRED_AGE_MILLIS = 2_000;
 
-  /** The matches in backlog wait this long for others to share a write. */
   private static final long DEFERRED_DELAY_MILLIS = 20;
 
   private static final int STEPS_PER_PROGRESS = 10;
@@ -135,7 +134,7 @@ final class SharedMatcher {
   private long scannedBytes;
   private long progressScannedBytes;
   private long pausedNanos;
-  private long drainedAtMillis;
+  private boolean behind;
   private boolean paused;
   private boolean drainScheduled;
 
@@ -216,7 +215,7 @@ final class SharedMatcher {
               (System.nanoTime() - pausedNanos) / 4, MAX_PAUSE_NANOS / 100, MAX_PAUSE_NANOS));
       return;
     }
-    drainedAtMillis = System.currentTimeMillis();
+    behind = queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD;
     int count = 0;
     for (;
         count < MAX_DELIVERIES_PER_DRAIN && undistributedBytes < MAX_UNDISTRIBUTED_BYTES;
@@ -312,11 +311,9 @@ final class SharedMatcher {
   private void scanBatch(Delivery.WholeBatch batch) {
     Subscription.Messages range = batch.range();
     BatchScanner scanner = new BatchScanner(batch);
-    // A merge would replace all summaries within a second.
+    // A merge that keeps the matcher behind would replace all summaries within a second.
     SubjectSummaries.Summary summary =
-        isLive() && isBacklog(batch.batch().header())
-            ? null
-            : new SubjectSummaries.Summary(range.count());
+        isLive() && behind ? null : new SubjectSummaries.Summary(range.count());
     BatchMatches<Member> matches = null;
     while (scanner.advance()) {
       scanner.readLevels(subject);
@@ -386,7 +383,8 @@ final class SharedMatcher {
     }
     recordOutput(member, Delivery.computeCursorAfter(selection.range()));
     markVisited(member, System.nanoTime());
-    if (!isBacklog(selection.header()) || executor.isShuttingDown()) {
+    long ageMillis = System.currentTimeMillis() - selection.header().timestampMillis();
+    if (ageMillis < MIN_DEFERRED_AGE_MILLIS || executor.isShuttingDown()) {
       output.add(selection);
       return;
     }
@@ -395,10 +393,6 @@ final class SharedMatcher {
       var _ = executor.schedule(this::wakeConsumers, DEFERRED_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
     deferredQueues.add(output);
-  }
-
-  private boolean isBacklog(BatchHeader header) {
-    return drainedAtMillis - header.timestampMillis() >= MIN_BACKLOG_AGE_MILLIS;
   }
 
   private void wakeConsumers() {
