@@ -76,10 +76,12 @@ final class CopyCoverage {
       if (copy == null) {
         continue;
       }
-      if (!pins.isComplete(copy)) {
+      boolean complete = pins.isComplete(copy);
+      if (!complete) {
         pins.closeGap(copy.name(), computeProgress(copy));
+        complete = pins.isComplete(copy);
       }
-      if (pins.isComplete(copy) != shared.isComplete(copy.id())) {
+      if (complete != shared.isComplete(copy.id())) {
         listener.accept(copy.name());
       }
       requestConfirmations(copy);

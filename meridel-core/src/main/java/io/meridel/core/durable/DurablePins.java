@@ -309,10 +309,11 @@ public final class DurablePins implements HistoryPins {
    */
   public boolean hasMatchesAfter(String name, Frontier cursor) {
     Member member = findFilteredCopy(name);
-    return locator.streams().implies(cursor, getFloor())
-        || (member != null
+    // The comparison with the floor comes last, since it visits each stream of the history.
+    return (member != null
             && store.isCompleteAfter(member, cursor)
-            && !store.needsUnreadableChunk(member, cursor));
+            && !store.needsUnreadableChunk(member, cursor))
+        || locator.streams().implies(cursor, getFloor());
   }
 
   /**

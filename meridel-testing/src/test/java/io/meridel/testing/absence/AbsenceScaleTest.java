@@ -58,7 +58,7 @@ final class AbsenceScaleTest {
       long firstRecordCount = traffic.getControlRecordCount();
       siteBytes = 0;
       System.out.println(
-          "periods records turnover segments streams manifestKB checkpointKB heapMB"
+          "periods records turnover segments compacted streams manifestKB checkpointKB heapMB"
               + " cycleCpuMs cycleWallMs restartMs tokenEntries custodyMB formulaMB pinnedMB seconds");
       long startNanos = System.nanoTime();
       for (int periodCount : new int[] {1, 10, 50, 100}) {
@@ -101,11 +101,12 @@ final class AbsenceScaleTest {
     String figures =
         String.format(
             Locale.ROOT,
-            "%d %d %d %d %d %.0f %.0f %.1f %.1f %.1f",
+            "%d %d %d %d %d %d %.0f %.0f %.1f %.1f %.1f",
             periodCount,
             recordCount,
             turnoverCount,
             server.log.listSegments().size(),
+            server.log.listSegments().stream().filter(SegmentInfo::compacted).count(),
             server.parts.streams.createSnapshot().size(),
             Files.size(directory.resolve("manifest")) / 1e3,
             server.log.readCheckpoint(server.log.listCheckpoints().getLast()).length / 1e3,

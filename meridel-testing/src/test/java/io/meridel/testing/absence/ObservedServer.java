@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A node on a real disk and the real clock, with no network. Its caller stands in for replication,
- * and hands it batches that another server has synced.
+ * and hands it batches that both custodians have synced.
  */
 final class ObservedServer implements AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -122,6 +122,7 @@ final class ObservedServer implements AutoCloseable {
     log.appendBatch(batch);
     stream.describe(header);
     parts.streams.advanceReceived(stream, lastSequence);
+    stream.advanceAcknowledged(lastSequence);
     stream.advanceCopied(lastSequence, true);
     parts.deliverer.add(stream, batch, false);
     parts.syncQueue.runWhenDurable(() -> stream.advanceDurable(lastSequence));
