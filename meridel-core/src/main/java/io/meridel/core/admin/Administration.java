@@ -134,8 +134,10 @@ public final class Administration {
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
-      case SubscriptionFrame.CursorQuery query -> durableSubscriptions.onQuery(sender, query);
-      case SubscriptionFrame.CursorAnswer answer -> durableSubscriptions.onAnswer(sender, answer);
+      case SubscriptionFrame.CursorQuery query ->
+          durableSubscriptions.queries.onQuery(sender, query);
+      case SubscriptionFrame.CursorAnswer answer ->
+          durableSubscriptions.queries.onAnswer(sender, answer);
       case AdminFrame.ConfigQuery query -> sender.send(config.answerQuery(query));
       case AdminFrame.ConfigPage page -> fetcher.onPage(sender, page);
       case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
@@ -163,13 +165,14 @@ public final class Administration {
     if (record instanceof ControlRecord.ConfigEntry entry) {
       config.apply(entry);
     } else {
-      durableSubscriptions.apply(record);
+      durableSubscriptions.records.apply(record);
     }
   }
 
   /** Returns the records from which {@link #apply} restores the replicated state. */
   public List<ControlRecord> listRecords() {
-    return Stream.concat(config.listRecords().stream(), durableSubscriptions.listRecords().stream())
+    return Stream.concat(
+            config.listRecords().stream(), durableSubscriptions.records.listRecords().stream())
         .toList();
   }
 
@@ -181,13 +184,13 @@ public final class Administration {
       case JournalRecord.BudgetEntryHandled handled -> budget.restore(handled);
       case JournalRecord.ConfigFetched fetched -> config.apply(fetched.entry());
       case JournalRecord.LocalSettingChanged changed -> localSettings.restore(changed);
-      default -> durableSubscriptions.replay(event);
+      default -> durableSubscriptions.records.replay(event);
     }
   }
 
   /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
   public List<JournalRecord.Event> listLocalEvents() {
-    List<JournalRecord.Event> events = new ArrayList<>(durableSubscriptions.listEvents());
+    List<JournalRecord.Event> events = new ArrayList<>(durableSubscriptions.records.listEvents());
     events.add(budget.createHandledEvent());
     events.addAll(localSettings.listEvents());
     return events;
@@ -207,7 +210,7 @@ public final class Administration {
 
   public void completeRecovery() {
     budget.completeRecovery();
-    durableSubscriptions.completeRecovery();
+    durableSubscriptions.records.completeRecovery();
     drain.tick();
   }
 
