@@ -34,3 +34,27 @@ A fifth of a merging protocol thread planned requests, an eighth looked for stan
 
 A second run without pacing is void for merges. `bin/flap-links` had got SIGTERM twice and left routes behind, so its split failed. Offered 300,000 msg/s, that cluster stored 254,000.
 The same hosts then measured a median capacity of 374,000 msg/s, so the first measurement on a new machine is low. It is the one that the run of 0.3.0 used, and it matches what the servers carried.
+
+## 92 machines: two collapses
+
+| Commit | Schedule | Result |
+|---|---|---|
+| 5e70b3d5, which paces by medians | 3 GiB; flapping for 20 s, and a split 20 s later | The 1.5 million messages of the flapping were never merged. 79 servers were ejected, and the median view had 23 members. |
+| The same with `pacedMerges=false` | 6 GiB; a split of 40 s | **The median view had one member 16 s after the heal, and the cluster did not recover even at 5,000 msg/s.** |
+
+Both were one loop. Lag made clients move or fail over, which started site checks and side streams. Each stream has a cost in each tick, for each group, which added lag.
+Without pacing, servers ended with up to 3,782 held streams and 2 cycles a second, and sent 14 MB/s of control traffic each. So pacing stays: we had hoped that an unpaced run would show the hosts' merge rate.
+
+## 92 machines: the first merge that ends
+
+Commit bf8746a1, 6 GiB. Only the streams that are delivered next now share the limits of a merge, and a heal no longer asks every site for holders.
+
+| | Result |
+|---|---|
+| Converged: 50%, 75%, 90% | 45, 45 and 48 s after the heal, for a limit of 40 s. Two starved hosts had not converged when the load fell, 90 s after it. |
+| Load during the merge | **128,000 of 150,000 msg/s. 1.1 million sends were refused,** so the limit does not apply to this run. |
+| Live p50 at the median server | 721 ms, against 210 to 260 in the steady phases |
+| Backlog waited for: a grant; the disk; the thread; a range | 44%; 23%; 14%; 9% |
+| Safety | All 92 servers delivered the same 23,770,818 messages, with no violation. |
+
+Admission halved the load 2 s after the heal, when almost no backlog had been delivered. The fetch was not paced, and took 400,000 messages in 5 s through tunnels on the same cores.
