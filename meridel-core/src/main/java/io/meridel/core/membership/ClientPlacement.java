@@ -7,6 +7,7 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.ServerState;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public final class ClientPlacement {
   /** Returns why clients should move to a site peer, or null if they should stay. */
   public @Nullable String findMoveReason() {
     int freePermille = links.getState(context.getSelfId()).freePermille();
-    if (isLagging() && hasHealthyPeer(_ -> true)) {
+    if (isLagging() && isSiteMostlyHealthy()) {
       return "the server lags behind its site";
     }
     if (freePermille == 0 && hasHealthyPeer(_ -> true)) {
@@ -84,13 +85,20 @@ public final class ClientPlacement {
             && exchange.getLagMicros() >= OutlierDetector.MIN_OUTLIER_DELAY_MICROS);
   }
 
-  /** A follower that is in sync with nobody is catching up itself. */
+  /** If most servers lag, their clients would overload the others, and the site has no outlier. */
+  private boolean isSiteMostlyHealthy() {
+    List<Peer> peers = links.getLiveSitePeers();
+    return 2 * peers.stream().filter(ClientPlacement::isHealthy).count() > peers.size();
+  }
+
   private boolean hasHealthyPeer(IntPredicate acceptsFreePermille) {
     return links.getLiveSitePeers().stream()
         .anyMatch(
-            peer ->
-                Links.isFit(peer)
-                    && (peer.isLeader() || !peer.getState().singleton())
-                    && acceptsFreePermille.test(peer.getState().freePermille()));
+            peer -> isHealthy(peer) && acceptsFreePermille.test(peer.getState().freePermille()));
+  }
+
+  /** A follower that is in sync with nobody is catching up itself. */
+  private static boolean isHealthy(Peer peer) {
+    return Links.isFit(peer) && (peer.isLeader() || !peer.getState().singleton());
   }
 }

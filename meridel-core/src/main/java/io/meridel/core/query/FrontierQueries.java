@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks other servers for their frontiers, and answers them. Unlike a report, an answer was read
@@ -66,6 +67,18 @@ public final class FrontierQueries {
   public void queryDelivered(long server, Frontier token, Consumer<Frontier> onAnswer) {
     long queryId = register(answer -> onAnswer.accept(answer.frontier()));
     router.sendToServer(server, new QueryMessage.DeliveredQuery(queryId, token));
+  }
+
+  /**
+   * Asks {@code server} for all that it has ever delivered. {@code onAnswer} gets null if the
+   * server may lack what it had delivered with a previous disk.
+   */
+  public void queryEverDelivered(long server, Consumer<@Nullable Frontier> onAnswer) {
+    long queryId =
+        register(
+            answer ->
+                onAnswer.accept(answer.partialServers().isEmpty() ? answer.frontier() : null));
+    router.sendToServer(server, new QueryMessage.DeliveredQuery(queryId, Frontier.EMPTY));
   }
 
   void queryAcknowledged(long server, boolean includesStored, Consumer<FrontierAnswer> onAnswer) {

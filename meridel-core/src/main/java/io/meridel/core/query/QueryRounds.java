@@ -248,6 +248,10 @@ public final class QueryRounds {
     return round;
   }
 
+  public FrontierQueries getQueries() {
+    return queries;
+  }
+
   /** Counts the servers of the roster that the view lacks. */
   public int countAbsentServers() {
     Roster roster = links.getRoster();

@@ -16,7 +16,7 @@ final class FailoverCheck {
   private final Publishing publishing;
   private final Runnable onWaiting;
   private final Consumer<@Nullable Frontier> onEnd;
-  private final SiteChecks.Check siteCheck;
+  private final PreviousServerChecks.Check check;
   private long notifiedAtMicros;
 
   private FailoverCheck(
@@ -30,17 +30,20 @@ final class FailoverCheck {
     this.onWaiting = onWaiting;
     this.onEnd = onEnd;
     this.notifiedAtMicros = context.getNow();
-    this.siteCheck = publishing.startSiteCheck(previousServers, this::advance);
+    this.check = publishing.startCheck(previousServers, this::advance);
   }
 
-  /** {@code onEnd} gets the token of any site barrier, or null if this server refuses sends. */
+  /**
+   * {@code onEnd} gets what this server has not delivered of that frontier, or null if this server
+   * refuses sends.
+   */
   static void start(
       Context context,
       Publishing publishing,
       PreviousServers previousServers,
       Runnable onWaiting,
       Consumer<@Nullable Frontier> onEnd) {
-    if (publishing.findSiteCheckRefusal(null) != null) {
+    if (publishing.findCheckRefusal(null) != null) {
       onEnd.accept(null);
     } else {
       var _ =
@@ -54,12 +57,12 @@ final class FailoverCheck {
   }
 
   private void advance() {
-    if (publishing.findSiteCheckRefusal(siteCheck) != null) {
-      siteCheck.cancel();
+    if (publishing.findCheckRefusal(check) != null) {
+      check.cancel();
       onEnd.accept(null);
-    } else if (siteCheck.findToken() != null) {
-      siteCheck.cancel();
-      onEnd.accept(siteCheck.findToken());
+    } else if (check.findToken() != null) {
+      check.cancel();
+      onEnd.accept(check.findToken());
     } else if (context.getAge(notifiedAtMicros) >= Timing.RETRY_INTERVAL_MICROS) {
       notifiedAtMicros = context.getNow();
       onWaiting.run();

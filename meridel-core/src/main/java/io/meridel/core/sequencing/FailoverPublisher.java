@@ -19,7 +19,7 @@ final class FailoverPublisher implements Publisher {
   private final PreviousServers previousServers;
   private final PublishSession target;
   private final ArrayDeque<Run> waitingRuns = new ArrayDeque<>(1);
-  private SiteChecks.@Nullable Check siteCheck;
+  private PreviousServerChecks.@Nullable Check check;
   private boolean checked;
 
   FailoverPublisher(Publishing publishing, PreviousServers previousServers, PublishSession target) {
@@ -54,25 +54,25 @@ final class FailoverPublisher implements Publisher {
     if (checked) {
       return;
     }
-    RefusalReason refusal = publishing.findSiteCheckRefusal(siteCheck);
+    RefusalReason refusal = publishing.findCheckRefusal(check);
     if (refusal != null) {
       target.refuse(waitingRuns.element().firstSequence(), refusal);
       passRuns(Frontier.EMPTY);
       return;
     }
-    if (siteCheck == null) {
-      siteCheck = publishing.startSiteCheck(previousServers, () -> publishing.schedule(this));
+    if (check == null) {
+      check = publishing.startCheck(previousServers, () -> publishing.schedule(this));
     }
-    Frontier barrierToken = siteCheck.findToken();
-    if (barrierToken != null) {
-      passRuns(barrierToken);
+    Frontier checkToken = check.findToken();
+    if (checkToken != null) {
+      passRuns(checkToken);
     }
   }
 
-  /** Only the first run gets {@code barrierToken}, since the others follow that run. */
-  private void passRuns(Frontier barrierToken) {
+  /** Only the first run gets {@code checkToken}, since the others follow that run. */
+  private void passRuns(Frontier checkToken) {
     endCheck();
-    for (Frontier added = barrierToken; !waitingRuns.isEmpty(); added = Frontier.EMPTY) {
+    for (Frontier added = checkToken; !waitingRuns.isEmpty(); added = Frontier.EMPTY) {
       Run run = waitingRuns.remove();
       target.publish(run.firstSequence(), run.count(), run.token().join(added), run.block());
       run.block().release();
@@ -81,8 +81,8 @@ final class FailoverPublisher implements Publisher {
 
   private void endCheck() {
     checked = true;
-    if (siteCheck != null) {
-      siteCheck.cancel();
+    if (check != null) {
+      check.cancel();
     }
   }
 }

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -61,7 +60,7 @@ public final class Publishing {
   private final Set<FailoverPublisher> dueFailovers = new LinkedHashSet<>();
 
   private final FirstCopySearch firstCopySearch;
-  private final SiteChecks siteChecks;
+  private final PreviousServerChecks previousServerChecks;
   private final PreviousSites previousSites;
 
   private final AdmissionControl admissionControl;
@@ -117,7 +116,13 @@ public final class Publishing {
             this::getSequencingDelayMicros,
             () -> admission.findSendBlockReason() == null);
 
-    this.siteChecks = new SiteChecks(context, links, streams, rounds, sequencer.getSideStreams());
+    this.previousServerChecks =
+        new PreviousServerChecks(
+            context,
+            links,
+            streams,
+            rounds.getQueries(),
+            new SiteChecks(context, links, streams, rounds, sequencer.getSideStreams()));
     this.previousSites = new PreviousSites(links.getRoster());
     this.controlProducer = ProducerId.generateControl(context.getRandom());
     this.controlSession =
@@ -159,7 +164,7 @@ public final class Publishing {
         this,
         previousServers,
         onWaiting,
-        barrier -> callback.accept(barrier == null ? null : barrier.join(captureFrontier())));
+        token -> callback.accept(token == null ? null : token.join(captureFrontier())));
   }
 
   public NodeStatus.AdmissionStatus createAdmissionStatus() {
@@ -271,7 +276,7 @@ public final class Publishing {
     heldRouter.tick(selected);
     probe.tick();
 
-    siteChecks.tick(!heldRouter.isAtLimit());
+    previousServerChecks.tick(!heldRouter.isAtLimit());
 
     localControlWriter.resubmitIfClosed();
     if (selected == context.getSelfId()) {
@@ -300,8 +305,8 @@ public final class Publishing {
     context.wakeAt(context.getNow());
   }
 
-  /** Returns why this server cannot start a site check, or finish {@code check}. */
-  @Nullable RefusalReason findSiteCheckRefusal(SiteChecks.@Nullable Check check) {
+  /** Returns why this server cannot start a check, or finish {@code check}. */
+  @Nullable RefusalReason findCheckRefusal(PreviousServerChecks.@Nullable Check check) {
     return check != null && heldRouter.isAtLimit() && check.needsBarrier()
         ? RefusalReason.TOO_MANY_SIDE_STREAMS
         : admission.findRefusal();
@@ -315,13 +320,9 @@ public final class Publishing {
     return servers.isEmpty() ? servers : previousSites.omitDrainedServers(servers);
   }
 
-  /** Runs {@code wake} at each tick, up to the one at which the check has its token. */
-  SiteChecks.Check startSiteCheck(PreviousServers servers, Runnable wake) {
-    return siteChecks.startCheck(
-        new TreeSet<>(previousSites.selectForServers(servers)),
-        servers.ids(),
-        servers.lastFrontier(),
-        wake);
+  /** Runs {@code wake} at each tick, and when the check has its token. */
+  PreviousServerChecks.Check startCheck(PreviousServers servers, Runnable wake) {
+    return previousServerChecks.startCheck(servers, wake);
   }
 
   /** Returns whether runs may be submitted to {@code router} now. */
