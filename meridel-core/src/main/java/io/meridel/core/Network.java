@@ -16,8 +16,12 @@ public interface Network {
   void send(ServerInfo peer, Lane lane, PeerFrame frame);
 
   /**
-   * Closes every connection to {@code peer} and discards the frames that are queued for it. {@code
-   * roundTripMicros}, which is 0 if unknown, sizes the timeout of the next connection attempts.
+   * Replaces the connections to {@code peer} and discards the frames that are queued for it. A
+   * handshake in progress continues. {@code roundTripMicros}, which is 0 if unknown, sets the
+   * interval of the next connection attempts.
    */
-  void disconnect(ServerInfo peer, long roundTripMicros);
+  void reconnect(ServerInfo peer, long roundTripMicros);
+
+  /** Closes every connection to {@code peer} and discards the frames that are queued for it. */
+  void disconnect(ServerInfo peer);
 }

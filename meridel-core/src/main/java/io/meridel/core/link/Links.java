@@ -77,6 +77,10 @@ public final class Links {
     return null;
   }
 
+  public void onConnected(ServerInfo server, long roundTripMicros) {
+    getOrCreate(server).onConnected(roundTripMicros);
+  }
+
   public void onPing(Peer peer, LinkFrame.Ping ping) {
     ServerState state = ping.state();
     // Until its addition is delivered here, a server is in no group and so in no view of this one.
@@ -289,6 +293,10 @@ public final class Links {
     return livePeers.stream().mapToLong(Peer::getRoundTrip).max().orElse(0);
   }
 
+  public long getMaxPathAllowance() {
+    return livePeers.stream().mapToLong(Peer::getPathAllowance).max().orElse(0);
+  }
+
   private Peer getOrCreate(ServerInfo info) {
     Peer peer = peersByName.get(info.name());
     if (peer == null) {
@@ -330,11 +338,15 @@ public final class Links {
       siteLinks.put(site, peer);
       return;
     }
+    long allowanceMicros =
+        Math.max(
+            counterpart == null ? 0 : 2 * counterpart.getPathAllowance(),
+            peer == null ? 0 : 2 * peer.getPathAllowance());
     int failureCount =
         alternate != null && siteLinks.containsKey(site) ? alternate.failureCount() : 0;
     if (alternate == null
         || context.getAge(alternate.since())
-            > Timing.DISCOVERY_TIMEOUT_MICROS
+            > (Timing.DISCOVERY_TIMEOUT_MICROS + allowanceMicros)
                 << Math.min(failureCount, MAX_PROBE_BACKOFF_EXPONENT)) {
       // Each site starts at another offset, so that no server takes over all links of a failed one.
       int previousOffset =

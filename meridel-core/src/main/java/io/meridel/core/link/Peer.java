@@ -53,6 +53,11 @@ public final class Peer {
 
   private final DelayEstimator roundTrip = new DelayEstimator();
   private DelayEstimator inboundDelay = new DelayEstimator();
+  private final PathTimeouts timeouts = new PathTimeouts();
+  private long connectedAt;
+
+  /** For each lane, until when a frame is presumed to be still arriving. */
+  private final long[] receivingUntil = new long[Lane.values().length];
 
   /** {@code reconnectListener} gets this peer when a live link's connections are replaced. */
   Peer(Context context, Network network, ServerInfo info, Consumer<Peer> reconnectListener) {
@@ -108,12 +113,36 @@ public final class Peer {
   public boolean isResponsive() {
     return live
         && context.getNow() < replyDeadline
-        && getSilenceDuration() < 2 * peerPingInterval + 30 * MILLISECOND;
+        && getSilenceDuration() < 2 * peerPingInterval + 30 * MILLISECOND + getPathAllowance();
   }
 
   /** Returns whether one ping is overdue, which by itself happens on healthy links too. */
   public boolean hasMissedPing() {
-    return getSilenceDuration() > peerPingInterval + Links.TICK_INTERVAL / 2;
+    return getSilenceDuration() > peerPingInterval + Links.TICK_INTERVAL / 2 + getPathAllowance();
+  }
+
+  /**
+   * Returns what each timeout that waits for this peer adds to its constant. It is 0 inside a site
+   * and on a fast link.
+   */
+  public long getPathAllowance() {
+    return local ? 0 : timeouts.computeAllowance();
+  }
+
+  /**
+   * Returns whether a frame of {@code lane} is arriving. That and the frames behind it are not
+   * lost, however long they take.
+   */
+  public boolean isReceiving(Lane lane) {
+    return context.getNow() < receivingUntil[lane.ordinal()];
+  }
+
+  /** A frame that has been arriving for {@code ageMicros} may pause for as long again. */
+  public void onPartialFrame(Lane lane, long ageMicros) {
+    recordArrival();
+    long pauseMicros = Math.min(ageMicros, SECOND + getPathAllowance());
+    receivingUntil[lane.ordinal()] =
+        Math.max(receivingUntil[lane.ordinal()], context.getNow() + pauseMicros);
   }
 
   public long getSilenceDuration() {
@@ -123,7 +152,7 @@ public final class Peer {
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
     return live
-        || (getSilenceDuration() < SECOND && context.getAge(damping.getFailedAt()) > LEASE_MICROS);
+        || (getSilenceDuration() < SECOND + getPathAllowance() && context.getAge(damping.getFailedAt()) > LEASE_MICROS);
   }
 
   public long getPingReceivedAt() {
@@ -200,8 +229,7 @@ public final class Peer {
 
   /** Replaces the connections, rather than leaving them to TCP's retransmission backoff. */
   public void reconnect() {
-    network.disconnect(info, getRoundTrip());
-    // The transport repeats its own attempts, and another call would end a handshake in progress.
+    network.reconnect(info, timeouts.getRoundTrip());
     reconnectAt = context.getNow() + RECONNECT_INTERVAL_MICROS;
     if (live) {
       reconnectListener.accept(this);
@@ -213,6 +241,16 @@ public final class Peer {
     schedulePing();
     replyDeadline =
         Math.min(replyDeadline, context.getNow() + 3 * (getRoundTrip() + Links.TICK_INTERVAL));
+  }
+
+  /** A new connection gets the time to exchange pings, also if only the peer needs the link. */
+  void onConnected(long roundTripMicros) {
+    connectedAt = context.getNow();
+    if (!live) {
+      timeouts.reset(roundTripMicros);
+    }
+    reconnectAt = connectedAt + LEASE_MICROS;
+    schedulePing();
   }
 
   /** Notes a frame. Returns false if it is from a second process that claims this peer's name. */
@@ -227,10 +265,16 @@ public final class Peer {
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
+    recordArrival();
+    return true;
+  }
 
+  private void recordArrival() {
+    if (!local && frameReceivedAt > connectedAt) {
+      timeouts.recordSilence(getSilenceDuration() - peerPingInterval, context.getNow());
+    }
     frameReceivedAt = context.getNow();
     replyDeadline = Long.MAX_VALUE;
-    return true;
   }
 
   void onPing(LinkFrame.Ping ping, ServerState newState) {
@@ -252,7 +296,10 @@ public final class Peer {
     groupSince = newState.group() == state.group() ? groupSince : now;
     state = newState;
     if (ping.required()) {
-      requiredByPeerUntil = now + LEASE_MICROS;
+      requiredByPeerUntil = now + computeLease();
+    }
+    if (ping.hearing() && ping.echoMicros() <= now) {
+      timeouts.recordRoundTrip(now - ping.echoMicros());
     }
     // A ping from before the link was live may have waited for the connection's handshake.
     if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
@@ -260,7 +307,8 @@ public final class Peer {
       // A queue that empties within a fraction of the round trip is a burst, and no excess.
       inboundDelay.record(now - ping.sentMicros(), now, getRoundTrip() / 4);
     }
-    if (heardByPeer && !live) {
+    // A connection that resumes delivers the pings from before the failure first.
+    if (heardByPeer && !live && ping.echoMicros() > damping.getFailedAt()) {
       live = true;
       liveSince = now;
       if (context.getAge(damping.getFailedAt()) > LEASE_MICROS) {
@@ -283,15 +331,16 @@ public final class Peer {
   /** Detects failure and sends a due ping. Returns false once neither side needs the link. */
   boolean tick(long pingInterval, ServerState ownState, boolean listed) {
     long now = context.getNow();
-    if (now > Math.max(requiredUntil, requiredByPeerUntil) && getSilenceDuration() > LEASE_MICROS) {
+    if (now > Math.max(requiredUntil, requiredByPeerUntil)
+        && context.getAge(Math.max(frameReceivedAt, connectedAt)) > computeLease()) {
       fail();
-      network.disconnect(info, 0);
+      network.disconnect(info);
       return false;
     }
     if (live && !(isHeartbeatCurrent() && heardByPeer)) {
       fail();
     }
-    if (!live && now >= reconnectAt) {
+    if (!live && now >= reconnectAt + getPathAllowance()) {
       reconnect();
     }
     long feedInterval = local ? ACTIVE_PING_INTERVAL_MICROS : WIDE_AREA_FEED_PING_INTERVAL_MICROS;
@@ -334,11 +383,19 @@ public final class Peer {
    * they prove the control connection and the opposite direction.
    */
   private boolean isHeartbeatCurrent() {
-    long timeoutMicros =
+    long marginMicros =
         Math.max(
-            MIN_FAILURE_TIMEOUT_MICROS, 2 * peerPingInterval + 2 * ACTIVE_PING_INTERVAL_MICROS);
-    return context.getAge(live ? frameReceivedAt : pingReceivedAt) < timeoutMicros
-        && context.getAge(pingReceivedAt) < LEASE_MICROS;
+            Math.max(
+                MIN_FAILURE_TIMEOUT_MICROS - peerPingInterval,
+                peerPingInterval + 2 * ACTIVE_PING_INTERVAL_MICROS),
+            2 * timeouts.findLongestSilence(context.getNow()));
+    return context.getAge(live ? frameReceivedAt : pingReceivedAt)
+            < peerPingInterval + marginMicros + getPathAllowance()
+        && context.getAge(pingReceivedAt) < computeLease();
+  }
+
+  private long computeLease() {
+    return LEASE_MICROS + 2 * getPathAllowance();
   }
 
   private void fail() {

@@ -14,6 +14,7 @@ import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,6 +51,12 @@ public interface Node {
 
   /** Handles a frame from {@code peer} as it introduced itself. The attachment is borrowed. */
   void onFrame(ServerInfo peer, long incarnation, PeerFrame frame);
+
+  /** Reports more bytes of a frame from {@code peer} that began to arrive {@code ageMicros} ago. */
+  void onPartialFrame(ServerInfo peer, Lane lane, long ageMicros);
+
+  /** Reports a new control connection with {@code peer}, and the round trip of its handshake. */
+  void onConnected(ServerInfo peer, long roundTripMicros);
 
   /** Reports that an established connection with {@code peer} ended, so frames may be lost. */
   void onConnectionLost(ServerInfo peer);

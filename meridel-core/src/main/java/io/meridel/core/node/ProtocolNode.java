@@ -28,6 +28,7 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.CustodyFrame;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
@@ -265,6 +266,19 @@ public final class ProtocolNode implements Node {
           parts.retention.baselineServer.onRequest(peer, request);
       case RepairFrame.BaselinePage page -> parts.retention.download.onPage(page);
     }
+  }
+
+  @Override
+  public void onPartialFrame(ServerInfo server, Lane lane, long ageMicros) {
+    Peer peer = parts.links.find(server.computeId());
+    if (peer != null) {
+      peer.onPartialFrame(lane, ageMicros);
+    }
+  }
+
+  @Override
+  public void onConnected(ServerInfo server, long roundTripMicros) {
+    parts.links.onConnected(server, roundTripMicros);
   }
 
   @Override

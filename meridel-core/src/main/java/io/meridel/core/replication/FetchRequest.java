@@ -8,6 +8,7 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
 import java.util.Objects;
@@ -45,6 +46,7 @@ final class FetchRequest {
   private long resentAt;
   private int resendCount;
   private long appendedAt;
+  private long receivingAt;
   private int retryCount;
 
   /** The state of one request id. */
@@ -114,6 +116,17 @@ final class FetchRequest {
     return session == null
         ? 0
         : Math.max(session.forwardedRoundTrip, session.source.peer().getRoundTrip());
+  }
+
+  long getParentAllowance() {
+    return session == null ? 0 : session.source.peer().getPathAllowance();
+  }
+
+  /** Returns whether the next batch, or one that it waits behind, is arriving at this site. */
+  boolean isReceiving() {
+    return session != null
+        && (session.parentRoute == Route.RECEIVING
+            || (isParentAhead() && session.source.peer().isReceiving(Lane.LIVE)));
   }
 
   /** Returns null until the parent has answered the request. */
@@ -293,14 +306,19 @@ final class FetchRequest {
     if (session == null || !(isParentAhead() || session.parentRoute == null)) {
       return;
     }
+    if (isReceiving()) {
+      receivingAt = context.getNow();
+      return;
+    }
     requestOvertakenBatches(session);
     Peer parent = session.source.peer();
-    boolean silent = context.getAge(parent.getBatchReceivedAt()) > RETRY_TIMEOUT_MICROS;
+    long baseTimeout = RETRY_TIMEOUT_MICROS + 2 * parent.getPathAllowance();
+    boolean silent = context.getAge(parent.getBatchReceivedAt()) > baseTimeout;
     // While other streams arrive, this one most likely waits for its turn.
     boolean queued = !silent && reorderBuffer.isEmpty();
-    long timeout = (queued ? 3 : 1) * (RETRY_TIMEOUT_MICROS << Math.min(retryCount, 3));
+    long timeout = (queued ? 3 : 1) * (baseTimeout << Math.min(retryCount, 3));
     if (Math.min(getOpenDuration(), getIdleDuration()) > timeout + computeLocalDelay()
-        && context.getAge(session.aheadSince) > timeout / 2) {
+        && context.getAge(Math.max(session.aheadSince, receivingAt)) > timeout / 2) {
       retryCount++;
       if (silent && session.parentRoute != null) {
         parent.reconnect();
@@ -359,7 +377,7 @@ final class FetchRequest {
 
   /** Drops a parent whose link has failed since the request, and a previous one in time. */
   void cancelIfParentFailed() {
-    if (context.getAge(getStartedAt()) > RETRY_TIMEOUT_MICROS) {
+    if (context.getAge(getStartedAt()) > RETRY_TIMEOUT_MICROS + getParentAllowance()) {
       cancelPreviousSession();
     }
     if (session != null
@@ -386,7 +404,7 @@ final class FetchRequest {
       resendCount = context.getAge(resentAt) < ParentSelector.HOLD_DOWN_MICROS ? resendCount : 0;
       current.gapSequence = next;
       current.gapSince = context.getNow();
-    } else if (context.getAge(current.gapSince)
+    } else if (context.getAge(Math.max(current.gapSince, receivingAt))
         > ((2 * getParentRoundTrip() + ParentSelector.LIVE_LEAD_MICROS) << resendCount)
             + computeLocalDelay()) {
       resendCount++;

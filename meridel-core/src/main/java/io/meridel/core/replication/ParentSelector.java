@@ -88,7 +88,8 @@ final class ParentSelector {
    */
   boolean isQueued() {
     Source current = request.getSource();
-    return current != null && request.isParentAhead() && isBehindFullLink(current);
+    return request.isReceiving()
+        || (current != null && request.isParentAhead() && isBehindFullLink(current));
   }
 
   /** Recomputes the tree. A server that was in it follows a change inside the site at once. */
@@ -131,7 +132,7 @@ final class ParentSelector {
             && request.getIdleDuration() >= standbys.measureLeadDuration(current)
             && !isQueued()
             && isLeadExcessive(current, true)
-            && (!current.isRemote() || request.getIdleDuration() > STALL_MICROS);
+            && (!current.isRemote() || hasStopped());
     boolean unreachable =
         current == null
             || isUnreachable(current.peer())
@@ -209,7 +210,7 @@ final class ParentSelector {
         || parentSilent
         || (moveCount > 0
             && !isQueued()
-            && request.getIdleDuration() > STALL_MICROS + request.computeLocalDelay())) {
+            && request.getIdleDuration() > computeStallTimeout() + request.computeLocalDelay())) {
       return Route.NONE;
     }
     Route parentRoute = request.getParentRoute();
@@ -222,8 +223,14 @@ final class ParentSelector {
     boolean inTree =
         current.isRemote()
             ? isGateway() && !stream.getSite().equals(context.getSelf().site())
-            : parentRoute == Route.TREE && current.equals(findPreferred());
-    return inTree ? Route.TREE : Route.DETOUR;
+            : (parentRoute == Route.TREE || parentRoute == Route.RECEIVING)
+                && current.equals(findPreferred());
+    if (!inTree) {
+      return Route.DETOUR;
+    }
+    return request.isReceiving() && request.getIdleDuration() > STALL_MICROS / 2
+        ? Route.RECEIVING
+        : Route.TREE;
   }
 
   void moveTo(Source source) {
@@ -236,9 +243,26 @@ final class ParentSelector {
    * Another request would only add to that link's queue, unless the stream has stopped for long.
    */
   private boolean isBehindFullLink(Source source) {
-    return siteQueues.isFull(source)
-        && Math.min(request.getIdleDuration(), context.getAge(request.getStartedAt()))
-            < 2 * HOLD_DOWN_MICROS;
+    return (request.isReceiving() && sharesParentLink(source))
+        || (siteQueues.isFull(source)
+            && Math.min(request.getIdleDuration(), context.getAge(request.getStartedAt()))
+                < 2 * HOLD_DOWN_MICROS);
+  }
+
+  /** Only the gateway knows over which link a batch arrives. */
+  private boolean sharesParentLink(Source source) {
+    Source current = request.getSource();
+    return current != null
+        && source.isRemote()
+        && (!current.isRemote() || siteQueues.findSite(source).equals(siteQueues.findSite(current)));
+  }
+
+  private boolean hasStopped() {
+    return request.getIdleDuration() > computeStallTimeout();
+  }
+
+  private long computeStallTimeout() {
+    return STALL_MICROS + request.getParentAllowance();
   }
 
   /** Returns whether the next batch may be on its way to this server, or to its site's gateway. */
@@ -280,7 +304,7 @@ final class ParentSelector {
         || (request.getParentRoute() == null
             && parent.getRoundTrip() > 0
             && Math.min(parent.getSilenceDuration(), context.getAge(request.getStartedAt()))
-                > parent.getRoundTrip() + LIVE_LEAD_MICROS);
+                > parent.getRoundTrip() + LIVE_LEAD_MICROS + parent.getPathAllowance());
   }
 
   /** A batch enters a site once, unless the gateway fails to bring it in. */
@@ -293,7 +317,7 @@ final class ParentSelector {
     return !source.isForwarded()
         && !isBehindFullLink(source)
         && Math.min(standbys.measureLeadDuration(source), request.getIdleDuration())
-            > timeout + tree.index() * LIVE_LEAD_MICROS;
+            > timeout + tree.index() * LIVE_LEAD_MICROS + 2 * source.peer().getPathAllowance();
   }
 
   /** The links to a site heal together, so the preferred parent probably follows. */
@@ -309,6 +333,7 @@ final class ParentSelector {
             + Math.max(
                 standby.peer().getRoundTrip(),
                 request.getParentRoute() == null ? request.getParentRoundTrip() : 0)
+            + standby.peer().getPathAllowance()
             + request.computeLocalDelay();
     if (standby.isForwarded() && request.isParentAhead() && !standby.equals(request.getSource())) {
       // That path probably shares the slow link.

@@ -148,7 +148,7 @@ final class ReplicationSession {
 
   /** Runs the timers. Returns false once the session is closed. */
   boolean runTimers(Route route) {
-    if (context.getAge(creditedAt) > CREDIT_TIMEOUT_MICROS
+    if (context.getAge(creditedAt) > CREDIT_TIMEOUT_MICROS + child.getPathAllowance()
         || !child.isUsable()
         || child.getEpoch() != childEpoch) {
       end();
@@ -191,7 +191,7 @@ final class ReplicationSession {
     boolean congested =
         !child.isLocal()
             && !inFlight.isEmpty()
-            && context.getAge(inFlight.element().sentAt()) > SECOND;
+            && context.getAge(inFlight.element().sentAt()) > SECOND + child.getPathAllowance();
     return INITIAL_WINDOW_BYTES + (congested ? INITIAL_WINDOW_BYTES : 3 * creditedBytes);
   }
 

@@ -53,11 +53,15 @@ final class SiteQueues {
    * second.
    */
   boolean isFull(Source source) {
+    return context.getAge(queuedAtBySite.getOrDefault(findSite(source), 0L)) < SECOND;
+  }
+
+  /** Returns the other site from which {@code source} enters this one, or else an empty string. */
+  String findSite(Source source) {
     ServerInfo sender =
         source.peer().isLocal()
             ? links.getRoster().find(source.upstream())
             : source.peer().getInfo();
-    return sender != null
-        && context.getAge(queuedAtBySite.getOrDefault(sender.site(), 0L)) < SECOND;
+    return sender == null ? "" : sender.site();
   }
 }

@@ -274,8 +274,9 @@ final class StreamFetch {
       startRangeFetch();
     } else if (request.getParentRoute() == Route.RANGES && !request.isParentAhead()) {
       joinRangeFetch();
-    } else if ((request.getIdleDuration() > IDLE_TIMEOUT_MICROS && backlog.isFarBehind(stream))
-        || isStalledOutsideView()) {
+    } else if (!request.isReceiving()
+        && ((request.getIdleDuration() > IDLE_TIMEOUT_MICROS && backlog.isFarBehind(stream))
+            || isStalledOutsideView())) {
       startRangeFetch();
     }
     if (isFetchingRanges()) {

@@ -87,7 +87,12 @@ final class LinkFixture implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer, long roundTripMicros) {
+  public void reconnect(ServerInfo peer, long roundTripMicros) {
+    disconnect(peer);
+  }
+
+  @Override
+  public void disconnect(ServerInfo peer) {
     throw new AssertionError("the link to " + peer.name() + " was closed");
   }
 

@@ -2,6 +2,7 @@ package io.meridel.server.peer;
 
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -9,15 +10,30 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The routes to one other server. Used on the node's thread only. */
+/**
+ * The routes to one other server. A stalled connection is replaced only when a later connection
+ * attempt has overtaken it, which shows that the path works and that flow does not. On a path that
+ * has become slow, its acknowledgement arrives first. Used on the node's thread only.
+ */
 final class Peer {
   /** Longer than the slowest ping interval. */
   private static final long INCUMBENT_TIMEOUT_MICROS = 1_500_000;
+
+  private static final Route.Key CONTROL_KEY = new Route.Key(Lane.CONTROL, 0);
+
+  /** A replacement has not helped if the next stall begins within this many of its timeouts. */
+  private static final int TIMEOUTS_PER_REPLACEMENT = 8;
+
+  private static final int MAX_BACKOFF_EXPONENT = 4;
+
+  private record StalledConnection(
+      Route route, PeerConnection connection, WideAreaSocket.Stall stall) {}
 
   private final PeerContext context;
   private final PeerConnector connector;
   private final Map<Route.Key, Route> routes = new HashMap<>();
   private final Map<Lane, RoutePool> pools = new EnumMap<>(Lane.class);
+  private final PathProbe attempts;
   private ServerInfo info;
 
   /** The address that the peer has published, which the cluster file may lack or have replaced. */
@@ -28,12 +44,22 @@ final class Peer {
 
   private long epoch;
   private long frameReceivedMicros;
-  private long roundTripMillis;
+  private long roundTripMicros;
+
+  /** Whether the node has sent a control frame since it last had no use for the peer. */
+  private boolean required;
+
+  /** Whether the peer may have a connection of the current epoch. */
+  private boolean epochUsed;
+
+  private long replacedAtMicros = Long.MIN_VALUE / 2;
+  private int backoffExponent;
 
   Peer(PeerContext context, PeerConnector connector, ServerInfo info) {
     this.context = context;
     this.connector = connector;
     this.info = info;
+    this.attempts = new PathProbe(context, connector, this);
   }
 
   ServerInfo getInfo() {
@@ -75,21 +101,41 @@ final class Peer {
         .selectRoute(attachmentBytes);
   }
 
-  /**
-   * Replaces all connections, unless some data connection has had an acknowledgement since {@code
-   * silenceStartMillis}. A NAT forgets idle flows together, and each would cost another timeout.
-   */
-  void replaceConnectionsIfSilent(long silenceStartMillis) {
-    boolean anyAcknowledged =
-        routes.entrySet().stream()
-            .filter(entry -> entry.getKey().lane() != Lane.CONTROL)
-            .flatMap(entry -> entry.getValue().getEstablished().stream())
-            .anyMatch(connection -> connection.wasAcknowledgedAfter(silenceStartMillis));
-    if (!anyAcknowledged) {
-      // Many new connections together pass the accumulated batches in fewer round trips.
-      List<Route> used = routes.values().stream().filter(Route::isEstablished).toList();
-      resetRoutes();
-      used.forEach(Route::open);
+  void requestConnectAttempt() {
+    required = true;
+    attempts.requestAttempt();
+  }
+
+  boolean needsConnectAttempt() {
+    return required
+        && (!getRoute(CONTROL_KEY).isOpen()
+            || !listStalledConnections(context.loop().getUptimeMicros()).isEmpty());
+  }
+
+  void onConnectFailed() {
+    getRoute(CONTROL_KEY).discardUnlessOpen();
+  }
+
+  /** Takes a new TCP connection, whose attempt began at {@code startMicros}. */
+  void onPathOpen(PeerConnection connection, long startMicros) {
+    Route control = getRoute(CONTROL_KEY);
+    List<StalledConnection> overtaken = listStalledConnections(startMicros);
+    Route route = overtaken.isEmpty() ? control : closeOvertaken(overtaken);
+    if (route.isOpen()) {
+      connection.abandon();
+    } else {
+      route.onConnected(connection);
+    }
+    overtaken.forEach(stalled -> stalled.route().open());
+    overtaken.forEach(stalled -> stalled.route().reportLoss(stalled.connection()));
+  }
+
+  void onEstablished(PeerConnection connection, Lane lane) {
+    epochUsed = true;
+    if (lane == Lane.CONTROL) {
+      attempts.cancelAll();
+      roundTripMicros = connection.getRoundTripMicros();
+      context.loop().getNode().onConnected(connection.getRemoteHello().sender(), roundTripMicros);
     }
   }
 
@@ -97,20 +143,93 @@ final class Peer {
     frameReceivedMicros = context.loop().getUptimeMicros();
   }
 
-  /** Returns the round trip time before the last disconnection, or 0. */
-  long getRoundTripMillis() {
-    return roundTripMillis;
+  /** Returns the round trip that a handshake or the node has last measured, or 0. */
+  long getRoundTripMicros() {
+    return roundTripMicros;
   }
 
-  void disconnect(long roundTripMicros) {
-    roundTripMillis = Math.ceilDiv(roundTripMicros, 1000);
+  /**
+   * Closes the connections. It leaves a handshake in progress, and a stalled control connection to
+   * the attempts that can overtake it.
+   */
+  void reconnect(long newRoundTripMicros) {
+    roundTripMicros = newRoundTripMicros;
+    if (epochUsed
+        && getRoute(CONTROL_KEY).getEstablished().stream()
+            .allMatch(connection -> connection.findStall() == null)) {
+      pools.clear();
+      resetRoutes();
+    }
+  }
+
+  void disconnect() {
+    required = false;
+    roundTripMicros = 0;
+    attempts.cancelAll();
     pools.clear();
     resetRoutes();
   }
 
   private void resetRoutes() {
     epoch++;
+    epochUsed = false;
     routes.values().forEach(Route::reset);
+  }
+
+  /** Returns the connections whose stall had outlasted the backoff at {@code timeMicros}. */
+  private List<StalledConnection> listStalledConnections(long timeMicros) {
+    List<StalledConnection> stalled = new ArrayList<>();
+    for (Route route : routes.values()) {
+      for (PeerConnection connection : route.getEstablished()) {
+        WideAreaSocket.Stall stall = connection.findStall();
+        if (stall != null
+            && timeMicros - stall.detectedAtMicros()
+                >= stall.timeoutMicros() * ((1L << computeBackoffExponent(stall)) - 1)) {
+          stalled.add(new StalledConnection(route, connection, stall));
+        }
+      }
+    }
+    return stalled;
+  }
+
+  private int computeBackoffExponent(WideAreaSocket.Stall stall) {
+    long limitMicros = TIMEOUTS_PER_REPLACEMENT * stall.timeoutMicros() << backoffExponent;
+    return stall.silenceStartMicros() - replacedAtMicros < limitMicros
+        ? Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT)
+        : 0;
+  }
+
+  /**
+   * Returns the route that needs a new connection most. All connections are replaced unless a data
+   * connection works, since a NAT forgets idle flows together and each would cost another timeout.
+   */
+  private Route closeOvertaken(List<StalledConnection> overtaken) {
+    StalledConnection first = overtaken.getFirst();
+    context
+        .warnings()
+        .logWarning(
+            "replacing a connection to "
+                + info.name()
+                + " on lane "
+                + first.route().getLane()
+                + ", whose packets are not acknowledged while those of a new one are");
+    backoffExponent = computeBackoffExponent(first.stall());
+    replacedAtMicros = context.loop().getUptimeMicros();
+    List<Route> used = routes.values().stream().filter(Route::isEstablished).toList();
+    overtaken.forEach(stalled -> stalled.route().remove(stalled.connection()));
+    Route control = getRoute(CONTROL_KEY);
+    boolean dataFlows =
+        used.stream()
+            .filter(route -> route.getLane() != Lane.CONTROL)
+            .flatMap(route -> route.getEstablished().stream())
+            .anyMatch(other -> other.hasReceivedSince(first.stall().detectedAtMicros()));
+    if (control.isEstablished() && dataFlows) {
+      return first.route();
+    }
+    resetRoutes();
+    // Many new connections together pass the accumulated batches in fewer round trips.
+    used.stream().filter(route -> route.getLane() != Lane.CONTROL).forEach(Route::open);
+    return control;
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // The result of a close arrives as onClosed.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_FRAME_BYTES = 2 * MessageLimits.MAX_BATCH_BYTES;
-  private static final long HELLO_TIMEOUT_MILLIS = 3000;
+  private static final long PARTIAL_FRAME_INTERVAL_MICROS = 10_000;
   private static final int DISPATCH_BYTES = 256 << 10;
   private static final int MAX_UNHANDLED_BYTES = 4 << 20;
 
@@ -45,8 +46,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final AtomicBoolean warnedOfCongestionControl = new AtomicBoolean();
 
   private final PeerContext context;
-  private final Listener listener;
-
   private final FrameDecoder decoder = new FrameDecoder(PeerHello.MAX_BYTES);
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private final AtomicLong unhandledBytes = new AtomicLong();
@@ -66,12 +65,31 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable WideAreaSocket wideAreaSocket;
   private TrafficCounters.@Nullable Counters counters;
 
+  private long connectMicros;
+  private long roundTripMicros;
+
+  /** Null until the hello is awaited. */
+  private volatile @Nullable Listener listener;
+
   // Used on the node's thread only.
   private long writtenBytes;
 
   // Used on the I/O thread only.
   private List<Received> received = new ArrayList<>();
   private long receivedBytes;
+  private long helloSentMicros;
+
+  /** When the first bytes of the decoder's partial frame arrived, or 0. */
+  private long frameStartMicros;
+
+  private long partialFrameReportedMicros;
+
+  /** Receives the outcome of a connection attempt on the node's thread, unless it is abandoned. */
+  interface ConnectListener {
+    void onConnected(PeerConnection connection);
+
+    void onConnectFailed(PeerConnection connection);
+  }
 
   /** Receives a connection's events on the node's thread, until the connection is abandoned. */
   interface Listener {
@@ -79,17 +97,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     void onFrame(PeerHello hello, PeerFrame frame);
 
-    /** The connection is open, but its packets have not passed since {@code silenceStartMillis}. */
-    void onDeadFlow(PeerConnection connection, long silenceStartMillis);
+    /** More bytes have arrived of a frame that began to arrive {@code ageMicros} ago. */
+    void onPartialFrame(PeerHello hello, long ageMicros);
+
+    /** Repeats while {@link #findStall} finds one. */
+    void onStall();
 
     void onClosed(PeerConnection connection);
   }
 
   private record Received(PeerFrame frame, ByteBuf buffer) {}
 
-  PeerConnection(PeerContext context, Listener listener, EventLoop eventLoop) {
+  PeerConnection(PeerContext context, EventLoop eventLoop) {
     this.context = context;
-    this.listener = listener;
     this.eventLoop = eventLoop;
   }
 
@@ -98,10 +118,39 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     channel = newChannel;
     OutboundFrames.configureChannel(newChannel);
     newChannel.pipeline().addLast(decoder, this);
+  }
+
+  /** Gives all further events to {@code newListener}. Called on the I/O thread. */
+  void awaitHello(Listener newListener, long timeoutMicros) {
+    listener = newListener;
+    Channel socket = Objects.requireNonNull(channel);
+    if (!socket.isActive()) {
+      reportClosed();
+      return;
+    }
     var timeout =
-        eventLoop.schedule(
-            this::closeUnlessEstablished, HELLO_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    newChannel.closeFuture().addListener(_ -> timeout.cancel(false));
+        eventLoop.schedule(this::closeUnlessEstablished, timeoutMicros, TimeUnit.MICROSECONDS);
+    socket.closeFuture().addListener(_ -> timeout.cancel(false));
+  }
+
+  /** Starts the handshake of a connection that this server has opened. */
+  void sendHello(OutboundFrames hello, Listener newListener, long timeoutMicros) {
+    eventLoop.execute(
+        () -> {
+          helloSentMicros = context.loop().getUptimeMicros();
+          awaitHello(newListener, timeoutMicros);
+          hello.writeTo(Objects.requireNonNull(channel));
+        });
+  }
+
+  /** Returns how long TCP's handshake took, if this server has opened the connection. */
+  long getConnectMicros() {
+    return connectMicros;
+  }
+
+  /** Returns the round trip that the handshake has measured. */
+  long getRoundTripMicros() {
+    return roundTripMicros;
   }
 
   EventLoop getEventLoop() {
@@ -124,8 +173,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return unwrittenBytes.get();
   }
 
-  boolean wasAcknowledgedAfter(long timeMillis) {
-    return wideAreaSocket != null && wideAreaSocket.getAcknowledgedAtMillis() > timeMillis;
+  /** Returns null unless this is a connection to another site that is stalled at this moment. */
+  WideAreaSocket.@Nullable Stall findStall() {
+    return wideAreaSocket == null ? null : wideAreaSocket.findStall();
+  }
+
+  boolean hasReceivedSince(long timeMicros) {
+    return wideAreaSocket != null && wideAreaSocket.hasReceivedSince(timeMicros);
   }
 
   /** Writes and flushes {@code frames} on the I/O thread. */
@@ -149,9 +203,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     eventLoop.execute(this::reset);
   }
 
-  /** Reports the end of a connection, or of an attempt that never got a channel. */
-  void reportClosed() {
-    runOnNodeThread(() -> listener.onClosed(this));
+  void reportConnected(ConnectListener connectListener, long durationMicros) {
+    connectMicros = durationMicros;
+    runOnNodeThread(() -> connectListener.onConnected(this));
+  }
+
+  void reportConnectFailed(ConnectListener connectListener) {
+    runOnNodeThread(() -> connectListener.onConnectFailed(this));
   }
 
   @Override
@@ -161,6 +219,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       if (failed) {
         return;
       }
+      frameStartMicros = 0;
       if (counters == null) {
         handleHello(handlerContext, NettyBuffer.wrap(buffer));
         return;
@@ -180,6 +239,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext handlerContext) {
     dispatchReceived();
+    if (decoder.hasPartialFrame() && counters != null && !moving) {
+      reportPartialFrame();
+    }
   }
 
   @Override
@@ -211,6 +273,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   private void handleHello(ChannelHandlerContext handlerContext, SharedBuffer bytes) {
     PeerHello hello = PeerHello.parse(bytes, context.clusterId(), context.self().name());
+    if (listener == null) {
+      throw new MalformedDataException("server " + hello.sender().name() + " sent its hello first");
+    }
     SslHandler sslHandler = handlerContext.pipeline().get(SslHandler.class);
     if (sslHandler != null) {
       String certifiedName = Tls.getCertifiedName(sslHandler);
@@ -223,13 +288,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       }
     }
     remoteHello = hello;
+    EpollSocketChannel socket = (EpollSocketChannel) handlerContext.channel();
+    // Only the reply to a hello measures the path beyond a proxy.
+    roundTripMicros =
+        helloSentMicros == 0
+            ? socket.tcpInfo().rtt()
+            : context.loop().getUptimeMicros() - helloSentMicros;
     counters = context.traffic().getCounters(hello.sender().site(), hello.lane());
     decoder.setMaxFrameBytes(MAX_FRAME_BYTES);
     if (hello.lane() == Lane.BACKLOG) {
       decoder.setFramePool(context.backlogFrames());
     }
     if (!hello.sender().site().equals(context.self().site())) {
-      configureWideArea((EpollSocketChannel) handlerContext.channel(), hello.lane());
+      configureWideArea(socket, hello.lane());
     }
     if (context.nodeThreadLanes().contains(hello.lane())
         || RoutePool.isForSmallFrames(hello.lane(), hello.index())) {
@@ -246,7 +317,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void configureWideArea(EpollSocketChannel socket, Lane lane) {
     wideAreaSocket =
         new WideAreaSocket(
-            socket, lane, start -> runOnNodeThread(() -> listener.onDeadFlow(this, start)));
+            socket, lane, context.loop()::getUptimeMicros, () -> notifyListener(Listener::onStall));
     if (!wideAreaSocket.trySelectBbr() && !warnedOfCongestionControl.getAndSet(true)) {
       context
           .warnings()
@@ -281,10 +352,26 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Reports the hello, and then the events that waited for the channel to move. */
   private void reportHello() {
     moving = false;
-    runOnNodeThread(() -> listener.onHello(this, getRemoteHello()));
+    notifyListener(target -> target.onHello(this, getRemoteHello()));
     dispatchReceived();
     if (failed) {
       reset();
+    }
+  }
+
+  private void reportClosed() {
+    notifyListener(target -> target.onClosed(this));
+  }
+
+  private void reportPartialFrame() {
+    long nowMicros = context.loop().getUptimeMicros();
+    if (frameStartMicros == 0) {
+      frameStartMicros = nowMicros;
+      partialFrameReportedMicros = nowMicros;
+    } else if (nowMicros - partialFrameReportedMicros >= PARTIAL_FRAME_INTERVAL_MICROS) {
+      partialFrameReportedMicros = nowMicros;
+      long ageMicros = nowMicros - frameStartMicros;
+      notifyListener(target -> target.onPartialFrame(getRemoteHello(), ageMicros));
     }
   }
 
@@ -320,7 +407,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void handleFrames(List<Received> frames, long byteCount) {
     for (Received next : frames) {
       if (!abandoned) {
-        listener.onFrame(getRemoteHello(), next.frame());
+        Objects.requireNonNull(listener).onFrame(getRemoteHello(), next.frame());
       }
       next.buffer().release();
     }
@@ -355,6 +442,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private void notifyListener(Consumer<Listener> event) {
+    Listener target = listener;
+    if (target != null) {
+      runOnNodeThread(() -> event.accept(target));
+    }
+  }
+
   private void runOnNodeThread(Runnable event) {
     executeInOrder(
         () -> {
@@ -366,7 +460,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   /** All events of a connection use one queue, which keeps their order. */
   private void executeInOrder(Runnable task) {
-    switch (remoteHello == null ? Lane.LIVE : remoteHello.lane()) {
+    switch (remoteHello == null ? Lane.CONTROL : remoteHello.lane()) {
       case CONTROL -> context.loop().executeControl(task);
       case LIVE -> context.loop().execute(task);
       case BACKLOG -> context.loop().executeBacklog(task);

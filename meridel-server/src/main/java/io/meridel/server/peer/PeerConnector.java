@@ -2,7 +2,6 @@ package io.meridel.server.peer;
 
 import io.meridel.server.config.Address;
 import io.meridel.server.net.IoThreads;
-import io.meridel.server.net.OutboundFrames;
 import io.meridel.server.security.Tls;
 import io.meridel.wire.ServerInfo;
 import io.netty.buffer.Unpooled;
@@ -23,9 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** Opens and accepts the sockets of peer connections, with their proxy line and TLS. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the connection's listener.
 final class PeerConnector {
+  /**
+   * Ends a connection attempt, a handshake or a wait for an acknowledgement. It covers two
+   * retransmissions at a round trip of 3 s. No failover waits for it.
+   */
+  static final long MAX_TIMEOUT_MICROS = 30_000_000;
 
-  /** Ends a connection with unacknowledged bytes that the node's own timeouts have missed. */
-  private static final int TCP_USER_TIMEOUT_MILLIS = 15_000;
+  /** Shorter than the idle timeout of NATs and firewalls. */
+  private static final int KEEPALIVE_SECONDS = 10;
 
   private static final int INITIAL_RECEIVE_WINDOW_BYTES = 2 << 20;
   private static final ChannelOption<Integer> SO_RCVLOWAT =
@@ -46,23 +50,20 @@ final class PeerConnector {
   }
 
   void accept(Channel channel, PeerConnection.Listener listener) {
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS);
-    growReceiveBuffer(channel);
+    configureSocket(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.createPeerAcceptorHandler(channel.alloc()));
     }
-    new PeerConnection(context, listener, channel.eventLoop()).attach(channel);
+    PeerConnection connection = new PeerConnection(context, channel.eventLoop());
+    connection.attach(channel);
+    connection.awaitHello(listener, MAX_TIMEOUT_MICROS);
   }
 
-  /** Connects after {@code delayMicros} and sends {@code hello}. Called on the node's thread. */
+  /** Connects after {@code delayMicros}, and sends no hello yet. Called on the node's thread. */
   PeerConnection connect(
-      ServerInfo peer,
-      OutboundFrames hello,
-      long delayMicros,
-      int timeoutMillis,
-      PeerConnection.Listener listener) {
+      ServerInfo peer, long delayMicros, long timeoutMicros, PeerConnection.ConnectListener listener) {
     EventLoop eventLoop = io.getGroup().next();
-    PeerConnection connection = new PeerConnection(context, listener, eventLoop);
+    PeerConnection connection = new PeerConnection(context, eventLoop);
     Address proxy = proxies.get(peer.site());
     String proxyLine = proxy == null ? "" : context.self().name() + " " + peer.name() + "\n";
     resolver
@@ -70,7 +71,7 @@ final class PeerConnector {
         .thenAccept(
             address ->
                 eventLoop.schedule(
-                    () -> openSocket(connection, address, proxyLine, hello, timeoutMillis),
+                    () -> openSocket(connection, address, proxyLine, timeoutMicros, listener),
                     delayMicros,
                     TimeUnit.MICROSECONDS));
     return connection;
@@ -80,35 +81,40 @@ final class PeerConnector {
       PeerConnection connection,
       InetSocketAddress address,
       String proxyLine,
-      OutboundFrames hello,
-      int timeoutMillis) {
+      long timeoutMicros,
+      PeerConnection.ConnectListener listener) {
     if (address.isUnresolved()) {
       context.warnings().logWarning("cannot resolve the peer address " + address.getHostString());
     }
     if (address.isUnresolved() || connection.isAbandoned()) {
-      hello.release();
-      connection.reportClosed();
+      connection.reportConnectFailed(listener);
       return;
     }
+    long startMicros = context.loop().getUptimeMicros();
     ChannelFuture connected =
         io.createBootstrap(
                 connection.getEventLoop(),
                 channel -> initializeOutbound(channel, connection, proxyLine))
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMillis)
-            .option(EpollChannelOption.TCP_USER_TIMEOUT, TCP_USER_TIMEOUT_MILLIS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) (timeoutMicros / 1000))
             .connect(address);
     connected.addListener(
         result -> {
           if (result.isSuccess()) {
-            growReceiveBuffer(connected.channel());
-            // Netty completes this future before channelActive, which must write the proxy line
-            // first.
-            connection.getEventLoop().execute(() -> hello.writeTo(connected.channel()));
+            configureSocket(connected.channel());
+            connection.reportConnected(listener, context.loop().getUptimeMicros() - startMicros);
           } else {
-            hello.release();
-            connection.reportClosed();
+            connection.reportConnectFailed(listener);
           }
         });
+  }
+
+  private static void configureSocket(Channel channel) {
+    channel
+        .config()
+        .setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) (MAX_TIMEOUT_MICROS / 1000));
+    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+    growReceiveBuffer(channel);
   }
 
   /**

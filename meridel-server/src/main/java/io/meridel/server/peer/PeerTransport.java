@@ -94,8 +94,13 @@ public final class PeerTransport implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer, long roundTripMicros) {
-    getPeer(peer).disconnect(roundTripMicros);
+  public void reconnect(ServerInfo peer, long roundTripMicros) {
+    getPeer(peer).reconnect(roundTripMicros);
+  }
+
+  @Override
+  public void disconnect(ServerInfo peer) {
+    getPeer(peer).disconnect();
   }
 
   /** Notes the peer address that {@code server} has published. Called on the node's thread. */
@@ -146,8 +151,13 @@ public final class PeerTransport implements Network {
     }
 
     @Override
-    public void onDeadFlow(PeerConnection connection, long silenceStartMillis) {
-      Objects.requireNonNull(route).onDeadFlow(connection, silenceStartMillis);
+    public void onPartialFrame(PeerHello hello, long ageMicros) {
+      Objects.requireNonNull(route).onPartialFrame(hello, ageMicros);
+    }
+
+    @Override
+    public void onStall() {
+      Objects.requireNonNull(route).onStall();
     }
 
     @Override

@@ -13,23 +13,14 @@ import org.jspecify.annotations.Nullable;
  * wait here until a connection is established, from either side, and then keep to that connection
  * for as long as it lasts. Used on the node's thread only.
  */
-final class Route implements PeerConnection.Listener {
+final class Route implements PeerConnection.Listener, PeerConnection.ConnectListener {
   private static final long MAX_QUEUED_CONTROL_BYTES = 32L << 20;
   private static final long MAX_QUEUED_DATA_BYTES = 256L << 20;
-  private static final long MIN_RECONNECT_DELAY_MICROS = 25_000;
-  private static final long MAX_RECONNECT_DELAY_MICROS = 200_000;
-  private static final int MIN_CONNECT_TIMEOUT_MILLIS = 200;
+  private static final long MIN_HELLO_TIMEOUT_MICROS = 3_000_000;
+  private static final int MAX_BACKOFF_EXPONENT = 3;
 
-  /** Most cuts are short, so the attempts of about the first 10 s follow each other closely. */
-  private static final int FAST_ATTEMPT_COUNT = 100;
-
-  private static final int FAST_ATTEMPT_INTERVAL_MILLIS = 100;
-  private static final int FAST_ATTEMPTS_PER_NORMAL_TIMEOUT = 8;
-
-  /** Below TCP's first SYN retransmission, after which its backoff would delay a heal. */
-  private static final int MAX_CONNECT_TIMEOUT_MILLIS = 950;
-
-  private static final int ATTEMPTS_PER_MAX_TIMEOUT = 32;
+  /** The pause after a failed attempt of a data lane, which a refusal ends at once. */
+  private static final long RECONNECT_DELAY_MICROS = 100_000;
 
   private final PeerContext context;
   private final PeerConnector connector;
@@ -41,9 +32,8 @@ final class Route implements PeerConnection.Listener {
 
   private @Nullable PeerConnection connecting;
   private OutboundFrames queued = new OutboundFrames();
-  private long reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
   private long nextConnectMicros;
-  private int attemptCount;
+  private int failedHandshakeCount;
 
   /** A lane, and the index of one of its parallel connections. */
   record Key(Lane lane, int index) {}
@@ -94,9 +84,28 @@ final class Route implements PeerConnection.Listener {
 
   /** Starts a connection attempt, unless there is one or a connection. */
   void open() {
-    if (established.isEmpty() && connecting == null) {
-      connect();
+    if (isOpen()) {
+      return;
     }
+    if (key.lane() == Lane.CONTROL) {
+      peer.requestConnectAttempt();
+    } else {
+      connecting =
+          connector.connect(
+              peer.selectDestination(),
+              nextConnectMicros - context.loop().getUptimeMicros(),
+              PeerConnector.MAX_TIMEOUT_MICROS,
+              this);
+    }
+  }
+
+  /** Returns whether a connection is established or on its way. */
+  boolean isOpen() {
+    return !established.isEmpty() || connecting != null;
+  }
+
+  Lane getLane() {
+    return key.lane();
   }
 
   boolean isEstablished() {
@@ -133,6 +142,37 @@ final class Route implements PeerConnection.Listener {
     discardQueued();
   }
 
+  /** Sends the hello. It has more time after each handshake that has failed. */
+  @Override
+  public void onConnected(PeerConnection connection) {
+    connecting = connection;
+    long timeoutMicros =
+        (MIN_HELLO_TIMEOUT_MICROS + 4 * connection.getConnectMicros())
+            << Math.min(failedHandshakeCount, MAX_BACKOFF_EXPONENT);
+    connection.sendHello(
+        context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key),
+        this,
+        Math.min(timeoutMicros, PeerConnector.MAX_TIMEOUT_MICROS));
+  }
+
+  @Override
+  public void onConnectFailed(PeerConnection connection) {
+    connecting = null;
+    nextConnectMicros = context.loop().getUptimeMicros() + RECONNECT_DELAY_MICROS;
+    discardUnlessOpen();
+  }
+
+  /** Discards the frames that have waited for an attempt that has failed. */
+  void discardUnlessOpen() {
+    if (!isOpen()) {
+      boolean dataLost = key.lane() != Lane.CONTROL && queued.getFrameCount() > 0;
+      discardQueued();
+      if (dataLost) {
+        context.loop().getNode().onConnectionLost(peer.getInfo());
+      }
+    }
+  }
+
   @Override
   public void onHello(PeerConnection connection, PeerHello hello) {
     if (!hello.sender().name().equals(peer.getInfo().name())
@@ -152,55 +192,39 @@ final class Route implements PeerConnection.Listener {
   }
 
   @Override
+  public void onPartialFrame(PeerHello hello, long ageMicros) {
+    context.loop().getNode().onPartialFrame(hello.sender(), key.lane(), ageMicros);
+  }
+
+  @Override
+  public void onStall() {
+    peer.requestConnectAttempt();
+  }
+
+  @Override
   public void onClosed(PeerConnection connection) {
     connection.abandon();
     if (established.remove(connection)) {
       reportLoss(connection);
     } else if (connection.equals(connecting)) {
-      connecting = null;
-      reconnectDelayMicros =
-          Math.min(
-              2 * reconnectDelayMicros,
-              isRetryingFast() ? FAST_ATTEMPT_INTERVAL_MILLIS * 1000L : MAX_RECONNECT_DELAY_MICROS);
-      if (established.isEmpty()) {
-        boolean dataLost = key.lane() != Lane.CONTROL && queued.getFrameCount() > 0;
-        discardQueued();
-        if (dataLost) {
-          context.loop().getNode().onConnectionLost(peer.getInfo());
-        }
-        if (isRetryingFast()) {
-          connect();
-        }
-      }
+      failedHandshakeCount++;
+      onConnectFailed(connection);
     }
   }
 
-  @Override
-  public void onDeadFlow(PeerConnection connection, long silenceStartMillis) {
-    if (established.remove(connection)) {
-      context
-          .warnings()
-          .logWarning(
-              "replacing a connection to "
-                  + peer.getInfo().name()
-                  + " on lane "
-                  + key.lane()
-                  + ", whose packets are no longer acknowledged");
-      connection.abandon();
-      peer.replaceConnectionsIfSilent(silenceStartMillis);
-      open();
-      reportLoss(connection);
-    }
+  /** Closes {@code connection} without telling the node. */
+  void remove(PeerConnection connection) {
+    connection.abandon();
+    established.remove(connection);
   }
 
   /** Tells both nodes of the loss, so that no connection has a silent gap. */
   private void closeConnection(PeerConnection connection) {
-    connection.abandon();
-    established.remove(connection);
+    remove(connection);
     context.loop().execute(() -> reportLoss(connection));
   }
 
-  private void reportLoss(PeerConnection connection) {
+  void reportLoss(PeerConnection connection) {
     ServerInfo sender = connection.getRemoteHello().sender();
     context.traffic().getCounters(sender.site(), key.lane()).lostConnections().increment();
     context.loop().getNode().onConnectionLost(sender);
@@ -208,45 +232,9 @@ final class Route implements PeerConnection.Listener {
 
   private void addEstablished(PeerConnection connection) {
     established.add(connection);
-    attemptCount = 0;
-    reconnectDelayMicros = MIN_RECONNECT_DELAY_MICROS;
+    failedHandshakeCount = 0;
+    peer.onEstablished(connection, key.lane());
     flush();
-  }
-
-  private void connect() {
-    long now = context.loop().getUptimeMicros();
-    long startMicros = Math.clamp(nextConnectMicros, now, now + reconnectDelayMicros);
-    nextConnectMicros = startMicros + reconnectDelayMicros;
-    OutboundFrames hello = context.encodeHello(peer.getInfo().name(), peer.getEpoch(), key);
-    connecting =
-        connector.connect(
-            peer.selectDestination(),
-            hello,
-            startMicros - now,
-            computeConnectTimeoutMillis(),
-            this);
-  }
-
-  /** A heal shows only to the next attempt. Some wait longer, in case the round trip has grown. */
-  private int computeConnectTimeoutMillis() {
-    long roundTripMillis = peer.getRoundTripMillis();
-    if (roundTripMillis == 0 || key.lane() != Lane.CONTROL) {
-      return MAX_CONNECT_TIMEOUT_MILLIS;
-    }
-    attemptCount++;
-    if (isRetryingFast() && attemptCount % FAST_ATTEMPTS_PER_NORMAL_TIMEOUT != 0) {
-      return Math.clamp(
-          5 * roundTripMillis / 4, FAST_ATTEMPT_INTERVAL_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
-    }
-    return attemptCount % ATTEMPTS_PER_MAX_TIMEOUT == 0 && attemptCount > FAST_ATTEMPT_COUNT / 2
-        ? MAX_CONNECT_TIMEOUT_MILLIS
-        : Math.clamp(2 * roundTripMillis, MIN_CONNECT_TIMEOUT_MILLIS, MAX_CONNECT_TIMEOUT_MILLIS);
-  }
-
-  private boolean isRetryingFast() {
-    return key.lane() == Lane.CONTROL
-        && peer.getRoundTripMillis() > 0
-        && attemptCount < FAST_ATTEMPT_COUNT;
   }
 
   private void discardQueued() {

@@ -3,17 +3,17 @@ package io.meridel.server.peer;
 import io.meridel.wire.peer.Lane;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The socket of a connection to another site: its TCP options, and the watch for a dead flow. Used
+ * The socket of a connection to another site: its TCP options, and the watch for a stall. Used
  * on the channel's thread. See journal/lossy-links.md.
  */
 final class WideAreaSocket {
@@ -21,27 +21,35 @@ final class WideAreaSocket {
   private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
       new RawUnixChannelOption("TCP_CONGESTION", 6, 13, BBR.length);
 
-  /** Shorter than the idle timeout of NATs and firewalls. */
-  private static final int KEEPALIVE_SECONDS = 10;
-
   /** Bytes that wait in a socket cannot take another connection. Backlog needs fewer wake-ups. */
   private static final int MAX_UNSENT_LIVE_BYTES = 32 << 10;
 
   private static final int MAX_UNSENT_OTHER_BYTES = 256 << 10;
 
+  /** Backlog can wait for TCP's second and third retransmission. */
+  private static final int BACKLOG_TIMEOUT_FACTOR = 7;
+
+  private static final long STALLED_CHECK_INTERVAL_MICROS = 100_000;
+
+  /** No segment has been acknowledged since {@code silenceStartMicros}. */
+  record Stall(long silenceStartMicros, long detectedAtMicros, long timeoutMicros) {}
+
   private final EpollSocketChannel channel;
-  private final LongConsumer deadFlowListener;
-  private final DeadFlowDetector detector = new DeadFlowDetector();
+  private final int timeoutFactor;
+  private final LongSupplier clockMicros;
+  private final Runnable stallListener;
+  private final StallDetector detector = new StallDetector();
   private final EpollTcpInfo info = new EpollTcpInfo();
   private boolean checkScheduled;
-  private volatile long acknowledgedAtMillis = Long.MIN_VALUE;
+  private volatile @Nullable Stall stall;
 
-  /** {@code deadFlowListener} gets the time at which the acknowledgements stopped. */
-  WideAreaSocket(EpollSocketChannel channel, Lane lane, LongConsumer deadFlowListener) {
+  /** {@code stallListener} runs repeatedly while the connection is stalled. */
+  WideAreaSocket(
+      EpollSocketChannel channel, Lane lane, LongSupplier clockMicros, Runnable stallListener) {
     this.channel = channel;
-    this.deadFlowListener = deadFlowListener;
-    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+    this.timeoutFactor = lane == Lane.BACKLOG ? BACKLOG_TIMEOUT_FACTOR : 1;
+    this.clockMicros = clockMicros;
+    this.stallListener = stallListener;
     channel
         .config()
         .setTcpNotSentLowAt(lane == Lane.LIVE ? MAX_UNSENT_LIVE_BYTES : MAX_UNSENT_OTHER_BYTES);
@@ -58,46 +66,78 @@ final class WideAreaSocket {
     }
   }
 
-  /** Returns the time of the last acknowledgement that a check has seen. Any thread may call it. */
-  long getAcknowledgedAtMillis() {
-    return acknowledgedAtMillis;
+  /** Returns the stall that lasts at this moment, or null. Any thread may call it. */
+  @Nullable Stall findStall() {
+    Stall detected = stall;
+    EpollTcpInfo current = new EpollTcpInfo();
+    return detected != null && tryReadInfo(current) && isLasting(detected, current)
+        ? detected
+        : null;
+  }
+
+  /** Returns whether any segment has arrived since {@code timeMicros}. Any thread may call it. */
+  boolean hasReceivedSince(long timeMicros) {
+    EpollTcpInfo current = new EpollTcpInfo();
+    return tryReadInfo(current) && computeAcknowledgedAt(current) > timeMicros;
   }
 
   void recordWrite() {
-    detector.recordWrite(getNowMillis());
+    detector.recordWrite(clockMicros.getAsLong());
     if (!checkScheduled) {
-      scheduleCheck(DeadFlowDetector.MIN_RETRANSMISSION_MARGIN_MILLIS);
+      scheduleCheck(StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The check of a closed channel does nothing.
-  private void scheduleCheck(long delayMillis) {
+  private void scheduleCheck(long delayMicros) {
     checkScheduled = true;
-    channel.eventLoop().schedule(this::checkFlow, delayMillis, TimeUnit.MILLISECONDS);
+    channel.eventLoop().schedule(this::checkFlow, delayMicros, TimeUnit.MICROSECONDS);
   }
 
   private void checkFlow() {
     checkScheduled = false;
-    if (!channel.isActive()) {
-      return;
-    }
-    long now = getNowMillis();
-    channel.tcpInfo(info);
-    acknowledgedAtMillis = now - info.lastAckRecv();
-    if (info.unacked() == 0) {
+    if (!channel.isActive() || !tryReadInfo(info) || info.unacked() == 0) {
+      stall = null;
       detector.clear();
       return;
     }
-    long silenceStart = detector.findSilenceStart(acknowledgedAtMillis);
-    long deadline = detector.computeDeadline(silenceStart, info.rtt() / 1000, info.rttvar() / 1000);
-    if (now < deadline) {
-      scheduleCheck(deadline - now);
-    } else {
-      deadFlowListener.accept(silenceStart);
+    Stall detected = stall;
+    if (detected == null || !isLasting(detected, info)) {
+      long now = clockMicros.getAsLong();
+      long silenceStart = detector.findSilenceStart(computeAcknowledgedAt(info));
+      long timeout = timeoutFactor * StallDetector.computeTimeout(info.rtt(), info.rttvar());
+      if (now < silenceStart + timeout) {
+        stall = null;
+        scheduleCheck(silenceStart + timeout - now);
+        return;
+      }
+      stall = new Stall(silenceStart, now, timeout);
     }
+    stallListener.run();
+    scheduleCheck(STALLED_CHECK_INTERVAL_MICROS);
   }
 
-  private static long getNowMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  /**
+   * The peer's own segments count as acknowledgements too, but only one of new data ends the
+   * backoff of the retransmissions.
+   */
+  private boolean isLasting(Stall detected, EpollTcpInfo current) {
+    return current.unacked() > 0
+        && (current.retransmits() > 0
+            || computeAcknowledgedAt(current) < detected.detectedAtMicros());
+  }
+
+  private long computeAcknowledgedAt(EpollTcpInfo current) {
+    return clockMicros.getAsLong() - 1000 * current.lastAckRecv();
+  }
+
+  /** Returns false if the channel is closed. */
+  private boolean tryReadInfo(EpollTcpInfo target) {
+    try {
+      channel.tcpInfo(target);
+      return true;
+    } catch (ChannelException e) {
+      return false;
+    }
   }
 }

@@ -154,7 +154,7 @@ class PeerTransportTest {
         var sender = new TransportFixture("rail", "a", null, proxy.getProxies())) {
       sender.send(receiver.info, 1);
       assertThat(receiver.takeEvent()).isEqualTo("a:1");
-      sender.loop.execute(() -> sender.transport.disconnect(receiver.info, 0));
+      sender.loop.execute(() -> sender.transport.reconnect(receiver.info, 0));
       sender.send(receiver.info, 2);
       assertThat(List.of(receiver.takeEvent(), receiver.takeEvent()))
           .containsExactly("lost a", "a:2");

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection {
   private static final long CONNECT_TIMEOUT_MICROS = 200 * EventQueue.MILLISECOND;
   private static final long MIN_RETRANSMIT_MICROS = 200 * EventQueue.MILLISECOND;
+  private static final long PARTIAL_FRAME_INTERVAL_MICROS = 10 * EventQueue.MILLISECOND;
   private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   private final Environment environment;
@@ -27,7 +28,12 @@ final class Connection {
   private long receiverEpoch;
   private long queuedBytes;
   private int transmittedOffset;
+  private final long roundTripMicros;
 
+  /** When the first segment of the frame that is being transmitted left, and the last reported. */
+  private long frameStartMicros;
+
+  private long partialFrameReportedMicros;
   private long lastArrivalMicros;
 
   /** The frames in flight whose arrival time has passed. */
@@ -52,8 +58,8 @@ final class Connection {
     this.target = target;
     this.link = network.getLink(sender.getServer(), target);
     // A new socket takes one round trip for TCP and one for the greeting.
-    environment.schedule(
-        sharesSocket ? 0 : 2 * (drawDelayMicros() + drawDelayMicros()), this::completeHandshake);
+    roundTripMicros = sharesSocket ? 0 : drawDelayMicros() + drawDelayMicros();
+    environment.schedule(2 * roundTripMicros, this::completeHandshake);
   }
 
   SimulatedServer getSource() {
@@ -100,12 +106,20 @@ final class Connection {
       int length = Math.min(remainingBytes, frame.length - transmittedOffset);
       remainingBytes -= length;
       long departureMicros = link.reserve(length);
+      if (transmittedOffset == 0) {
+        frameStartMicros = departureMicros;
+        partialFrameReportedMicros = departureMicros;
+      }
       transmittedOffset += length;
       if (transmittedOffset == frame.length) {
         transmittedOffset = 0;
         queuedBytes -= frame.length;
         framesInFlight.add(queuedFrames.remove());
         scheduleArrival(departureMicros, this::onFrameDue);
+      } else if (departureMicros - partialFrameReportedMicros >= PARTIAL_FRAME_INTERVAL_MICROS) {
+        partialFrameReportedMicros = departureMicros;
+        long ageMicros = departureMicros - frameStartMicros;
+        scheduleArrival(departureMicros, () -> deliverPartialFrame(ageMicros));
       }
     }
     waitingForLink = !stalled && !queuedFrames.isEmpty();
@@ -176,6 +190,10 @@ final class Connection {
     receiverEpoch = acceptor.getEpoch(getSource());
     receiver.addConnection(getSource(), this);
     environment.counters().increment("connections");
+    if (roundTripMicros > 0) {
+      sender.onHandshake(target, lane, roundTripMicros);
+      receiver.onHandshake(getSource(), lane, roundTripMicros);
+    }
     requestLink();
   }
 
@@ -236,6 +254,15 @@ final class Connection {
     }
     if (receiverClosed) {
       sendReset();
+    }
+  }
+
+  private void deliverPartialFrame(long ageMicros) {
+    if (!stalled
+        && receiver != null
+        && !receiverClosed
+        && network.canCarryData(getSource(), target)) {
+      receiver.receivePartialFrame(getSource(), lane, ageMicros);
     }
   }
 

@@ -9,10 +9,12 @@ import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** One process's end of the network. Frames cross it as the bytes of the production codec. */
@@ -27,6 +29,10 @@ final class Transport implements Network {
   private final Map<Route, Connection> outboundConnections = new HashMap<>();
   private final Map<SimulatedServer, List<Connection>> connectionsByPeer = new LinkedHashMap<>();
   private final Map<SimulatedServer, Long> epochs = new HashMap<>();
+
+  /** The peers with which a handshake has ended in the current epoch. */
+  private final Set<SimulatedServer> connectedPeers = new HashSet<>();
+
   private final WireWriter writer = new WireWriter();
 
   private final List<QueuedFrame> outbox = new ArrayList<>();
@@ -86,12 +92,20 @@ final class Transport implements Network {
   }
 
   @Override
-  public void disconnect(ServerInfo peer, long roundTripMicros) {
+  public void reconnect(ServerInfo peer, long roundTripMicros) {
+    if (connectedPeers.contains(serversByName.get(peer.name()))) {
+      disconnect(peer);
+    }
+  }
+
+  @Override
+  public void disconnect(ServerInfo peer) {
     environment
         .trace()
         .record(Trace.Level.FRAMES, getServer().getName(), () -> "disconnects " + peer.name());
     SimulatedServer server = Objects.requireNonNull(serversByName.get(peer.name()), peer.name());
     environment.counters().increment("disconnections");
+    connectedPeers.remove(server);
     epochs.merge(server, 1L, Long::sum);
     copyConnections(server).forEach(connection -> connection.close(this, true));
   }
@@ -133,6 +147,17 @@ final class Transport implements Network {
             process.getNode().onConnectionLost(peer.getInfo());
           });
     }
+  }
+
+  void onHandshake(SimulatedServer peer, Lane lane, long roundTripMicros) {
+    connectedPeers.add(peer);
+    if (lane == Lane.CONTROL) {
+      executeInOrder(lane, () -> process.getNode().onConnected(peer.getInfo(), roundTripMicros));
+    }
+  }
+
+  void receivePartialFrame(SimulatedServer peer, Lane lane, long ageMicros) {
+    executeInOrder(lane, () -> process.getNode().onPartialFrame(peer.getInfo(), lane, ageMicros));
   }
 
   void receive(Transport sender, Lane lane, byte[] bytes) {

@@ -16,6 +16,8 @@ public sealed interface ReplicationFrame extends PeerFrame {
     DETOUR,
     /** It lacks nothing, or its chain of parents follows the relay tree to the root. */
     TREE,
+    /** Its chain of parents follows the relay tree, and the next batch is arriving at its site. */
+    RECEIVING,
     /** It has no parent, because it fetches the stream's backlog as ranges. */
     RANGES
   }
