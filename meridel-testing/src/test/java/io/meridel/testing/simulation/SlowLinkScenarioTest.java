@@ -66,7 +66,7 @@ class SlowLinkScenarioTest {
     int messageCount = 3;
 
     for (int index = 0; index < messageCount; index++) {
-      SentMessage message = client.publish(1, LARGE_PAYLOAD_BYTES);
+      SentMessage message = client.publish(1, LARGE_PAYLOAD_BYTES).getFirst();
       scenario.runFor(transferMicros * 5 / 4);
       scenario.waitForDelivery(message, scenario.simulation.getSite(2), SECOND / 2);
       scenario.runFor(transferMicros * 5 / 4);
