@@ -126,7 +126,7 @@ public final class Peer {
    * and on a fast link.
    */
   public long getPathAllowance() {
-    return local ? 0 : timeouts.computeAllowance();
+    return timeouts.computeAllowance();
   }
 
   /**
@@ -270,9 +270,6 @@ public final class Peer {
   }
 
   private void recordArrival() {
-    if (!local && frameReceivedAt > connectedAt) {
-      timeouts.recordSilence(getSilenceDuration() - peerPingInterval, context.getNow());
-    }
     frameReceivedAt = context.getNow();
     replyDeadline = Long.MAX_VALUE;
   }
@@ -285,6 +282,10 @@ public final class Peer {
     if (!isHeartbeatCurrent() || (ping.hearing() && !heardByPeer)) {
       pingSentAt = 0;
       reconnectAt = now + SECOND;
+    }
+    if (!local && pingReceivedAt > connectedAt) {
+      // A pause of the peer's process is in its timestamps too, and so does not count.
+      timeouts.recordSilence(now - pingReceivedAt - (ping.sentMicros() - peerSentMicros), now);
     }
     pingReceivedAt = now;
     peerSentMicros = ping.sentMicros();

@@ -28,11 +28,11 @@ class SlowLinkScenarioTest {
 
     scenario.runFor(5 * SECOND);
     simulation.waitForOneView(simulation.getServers(), 60 * SECOND);
-    SimulatedSubscriber viewer = simulation.addSubscriber(scenario.getServer("site2-1"), true);
+    String viewId = scenario.getServer("site2-1").getStatus().view().id();
     Scenario.Interval interval = scenario.runFor(10 * SECOND);
     scenario.runFor(3 * SECOND);
     scenario.checkLatency(clients, scenario.getSubscribers(simulation.getSite(2)), interval, 2000);
-    assertThat(Scenario.countRegularViews(viewer)).isEqualTo(1);
+    assertThat(scenario.getServer("site2-1").getStatus().view().id()).isEqualTo(viewId);
   }
 
   @Test
