@@ -299,7 +299,10 @@ public final class Peer {
     if (ping.required()) {
       requiredByPeerUntil = now + computeLease();
     }
-    if (ping.hearing() && ping.echoMicros() <= now) {
+    // The first pings of a connection may have waited for its handshake.
+    if (ping.hearing()
+        && ping.echoMicros() > connectedAt + 2 * peerPingInterval
+        && ping.echoMicros() <= now) {
       timeouts.recordRoundTrip(now - ping.echoMicros());
     }
     // A ping from before the link was live may have waited for the connection's handshake.
