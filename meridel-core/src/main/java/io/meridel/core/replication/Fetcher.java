@@ -213,6 +213,9 @@ final class Fetcher implements InventorySender.Upstreams {
     StreamFetch fetch = fetches.get(stream);
     if (fetch != null) {
       event.accept(fetch);
+      if (fetch.isLive()) {
+        liveFetches.add(fetch);
+      }
       changedFetches.add(fetch);
     }
   }

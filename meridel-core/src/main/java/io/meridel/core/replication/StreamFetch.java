@@ -42,7 +42,11 @@ final class StreamFetch {
   private long offeredAt;
   private long requiredAt;
 
+  /** The known prefix at the start of the last range fetch. */
+  private long rangeStartKnown;
+
   private long caughtUpAt;
+  private boolean caughtUpGrowing;
   private @Nullable BooleanSupplier resumeCondition;
 
   StreamFetch(
@@ -100,9 +104,13 @@ final class StreamFetch {
     return stream.getKnown() > stream.getReceived();
   }
 
-  /** Returns whether subscribers may be waiting for the stream's next batch. */
+  /**
+   * Returns whether subscribers may be waiting for the stream's next batch. One that has grown
+   * during its range fetch needs standbys from the end of that on.
+   */
   boolean isLive() {
-    return context.getAge(liveAppendedAt) < IDLE_TIMEOUT_MICROS
+    boolean growing = !stream.isSideStream() && !isFetchingRanges() && caughtUpGrowing;
+    return context.getAge(Math.max(liveAppendedAt, growing ? caughtUpAt : 0)) < IDLE_TIMEOUT_MICROS
         && (!stream.isSideStream() || stream.getSequencer() != context.getSelfId());
   }
 
@@ -175,6 +183,7 @@ final class StreamFetch {
 
   void onCaughtUp() {
     caughtUpAt = context.getNow();
+    caughtUpGrowing = stream.getKnown() > rangeStartKnown;
     activeAt = context.getNow();
     route = Route.NONE;
   }
@@ -344,6 +353,7 @@ final class StreamFetch {
     close();
     resumeCondition = null;
     route = Route.RANGES;
+    rangeStartKnown = stream.getKnown();
     backlog.start(stream);
     standbys.forEach(
         (source, sequence) -> backlog.recordPrefix(stream, source.toHolderPath(), sequence));
