@@ -11,6 +11,7 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.List;
 import java.util.Map;
@@ -258,19 +259,26 @@ final class StreamTransfers {
     for (OpenRequest request : List.copyOf(requests.values())) {
       Peer peer = request.path.peer();
       peer.requireFastPings();
+      long slackMicros =
+          roundTripMicros
+              + localDelayMicros
+              + services.links().getPathAllowance(request.choice.site());
       if (hasArrived(request) || !peer.isLive() || peer.getEpoch() != request.epoch) {
         cancel(request);
+      } else if (request.inTransitBytes > 0 && !peer.isLocal() && peer.isReceiving(Lane.BACKLOG)) {
+        // A second copy would wait behind this one.
+        request.heardAt = context.getNow();
       } else if (context.getAge(request.heardAt)
           > Timing.TRANSFER_TIMEOUT_MICROS
-              + 2 * roundTripMicros
-              + localDelayMicros
+              + roundTripMicros
+              + slackMicros
               + request.statistics.computeTransitMicros(request.inTransitBytes)) {
         if (request.inTransitBytes > 0 && request.statistics.isSilent()) {
           peer.reconnect();
         }
         timedOut |= !request.choice.delegated();
         fail(request, false);
-      } else if (isLate(request, roundTripMicros + localDelayMicros) && hasAlternative(request)) {
+      } else if (isLate(request, slackMicros) && hasAlternative(request)) {
         context.logDebug(
             "range "
                 + Ids.format(stream.getId())
@@ -280,7 +288,7 @@ final class StreamTransfers {
                 + peer.getInfo().name()
                 + " is late");
         LatenessDetector detector = services.selector().getDetector(request.choice);
-        fail(request, detector.isPathSlow(request, roundTripMicros + localDelayMicros));
+        fail(request, detector.isPathSlow(request, slackMicros));
       } else if (request.choice.delegated()
           && services
               .selector()

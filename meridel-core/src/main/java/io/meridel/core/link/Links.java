@@ -293,6 +293,12 @@ public final class Links {
     return livePeers.stream().mapToLong(Peer::getRoundTrip).max().orElse(0);
   }
 
+  /** Returns the {@link Peer#getPathAllowance} of the link to {@code site}, or 0 without one. */
+  public long getPathAllowance(String site) {
+    Peer link = siteLinks.get(site);
+    return link == null ? 0 : link.getPathAllowance();
+  }
+
   public long getMaxPathAllowance() {
     return livePeers.stream().mapToLong(Peer::getPathAllowance).max().orElse(0);
   }

@@ -26,6 +26,7 @@ final class StreamFetch {
   private static final long OFFER_VALIDITY_MICROS = 5 * SECOND / 2;
 
   private final Context context;
+  private final Links links;
   private final StreamState stream;
   private final FetchRequest request;
   private final Standbys standbys;
@@ -58,6 +59,7 @@ final class StreamFetch {
       Backlog backlog,
       int windowBytes) {
     this.context = context;
+    this.links = links;
     this.stream = stream;
     this.searches = searches;
     this.backlog = backlog;
@@ -330,7 +332,7 @@ final class StreamFetch {
   /** No live traffic waits for such a stream, and the timeouts of its tree would stop a merge. */
   private boolean isStalledOutsideView() {
     return isIncomplete()
-        && context.getAge(activeAt) > ParentSelector.STALL_MICROS
+        && context.getAge(activeAt) > ParentSelector.STALL_MICROS + links.getPathAllowance(stream.getSite())
         && !stream.isSideStream()
         && backlog.isForeign(stream)
         && standbys.isAnyAhead();
