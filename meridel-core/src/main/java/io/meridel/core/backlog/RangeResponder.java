@@ -290,7 +290,10 @@ final class RangeResponder {
   /** Ends a request that waits for a server that will not answer. */
   private void checkProgress(ServedRange range) {
     Peer upstream = range.upstream;
-    long waitMicros = context.getAge(range.advancedAt) - 2 * services.links().getMaxRoundTrip();
+    long waitMicros =
+        context.getAge(range.advancedAt)
+            - 2 * services.links().getMaxRoundTrip()
+            - services.links().getPathAllowance(range.getStream().getSite());
     if (range.hasLostPeer()) {
       close(range);
     } else if (upstream != null) {

@@ -114,7 +114,9 @@ final class StreamBacklog {
 
   /** Returns whether a batch that a reachable server has is urgently needed and does not arrive. */
   boolean isStalled() {
-    return transfers.measureStallMicros() > SECOND + services.links().getPathAllowance(stream.getSite()) && hasHolder(stream.getReceived() + 1);
+    return transfers.measureStallMicros()
+            > SECOND + services.links().getPathAllowance(stream.getSite())
+        && hasHolder(stream.getReceived() + 1);
   }
 
   /** Returns whether all of the stream's batches here are delivered, and no holder has the next. */

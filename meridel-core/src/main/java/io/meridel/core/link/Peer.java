@@ -152,7 +152,8 @@ public final class Peer {
   /** Returns whether the link is live, or is new and has carried a frame just now. */
   public boolean isUsable() {
     return live
-        || (getSilenceDuration() < SECOND + getPathAllowance() && context.getAge(damping.getFailedAt()) > LEASE_MICROS);
+        || (getSilenceDuration() < SECOND + getPathAllowance()
+            && context.getAge(damping.getFailedAt()) > LEASE_MICROS);
   }
 
   public long getPingReceivedAt() {

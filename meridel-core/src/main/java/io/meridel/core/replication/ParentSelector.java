@@ -254,7 +254,8 @@ final class ParentSelector {
     Source current = request.getSource();
     return current != null
         && source.isRemote()
-        && (!current.isRemote() || siteQueues.findSite(source).equals(siteQueues.findSite(current)));
+        && (!current.isRemote()
+            || siteQueues.findSite(source).equals(siteQueues.findSite(current)));
   }
 
   private boolean hasStopped() {

@@ -150,7 +150,10 @@ final class ReplicationSender {
       Route route = routes.apply(entry.stream);
       entry.sessions.values().removeIf(session -> !session.runTimers(route));
       entry.samples.add(new Sample(entry.stream.getReceived(), context.getNow()));
-      long maxAgeMicros = BACKLOG_AGE_MICROS + RETURN_ROUND_TRIPS * links.getMaxRoundTrip() + links.getMaxPathAllowance();
+      long maxAgeMicros =
+          BACKLOG_AGE_MICROS
+              + RETURN_ROUND_TRIPS * links.getMaxRoundTrip()
+              + links.getMaxPathAllowance();
       while (context.getAge(entry.samples.element().sampledAt()) >= maxAgeMicros) {
         entry.backlogSequence = Math.max(entry.backlogSequence, entry.samples.remove().received());
       }

@@ -333,7 +333,8 @@ final class StreamFetch {
   /** No live traffic waits for such a stream, and the timeouts of its tree would stop a merge. */
   private boolean isStalledOutsideView() {
     return isIncomplete()
-        && context.getAge(activeAt) > ParentSelector.STALL_MICROS + links.getPathAllowance(stream.getSite())
+        && context.getAge(activeAt)
+            > ParentSelector.STALL_MICROS + links.getPathAllowance(stream.getSite())
         && !stream.isSideStream()
         && backlog.isForeign(stream)
         && standbys.isAnyAhead();

@@ -103,7 +103,6 @@ final class PathProbe implements PeerConnection.ConnectListener {
     context
         .loop()
         .getSocketLoop()
-        .schedule(
-            () -> context.loop().executeControl(request), delayMicros, TimeUnit.MICROSECONDS);
+        .schedule(() -> context.loop().executeControl(request), delayMicros, TimeUnit.MICROSECONDS);
   }
 }

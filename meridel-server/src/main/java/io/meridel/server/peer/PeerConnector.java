@@ -61,7 +61,10 @@ final class PeerConnector {
 
   /** Connects after {@code delayMicros}, and sends no hello yet. Called on the node's thread. */
   PeerConnection connect(
-      ServerInfo peer, long delayMicros, long timeoutMicros, PeerConnection.ConnectListener listener) {
+      ServerInfo peer,
+      long delayMicros,
+      long timeoutMicros,
+      PeerConnection.ConnectListener listener) {
     EventLoop eventLoop = io.getGroup().next();
     PeerConnection connection = new PeerConnection(context, eventLoop);
     Address proxy = proxies.get(peer.site());

@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The socket of a connection to another site: its TCP options, and the watch for a stall. Used
- * on the channel's thread. See journal/lossy-links.md.
+ * The socket of a connection to another site: its TCP options, and the watch for a stall. Used on
+ * the channel's thread. See journal/lossy-links.md.
  */
 final class WideAreaSocket {
   private static final byte[] BBR = "bbr".getBytes(StandardCharsets.US_ASCII);

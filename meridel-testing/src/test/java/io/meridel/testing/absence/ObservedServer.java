@@ -46,7 +46,10 @@ final class ObservedServer implements AutoCloseable {
     public void send(ServerInfo peer, Lane lane, PeerFrame frame) {}
 
     @Override
-    public void disconnect(ServerInfo peer, long roundTripMicros) {}
+    public void reconnect(ServerInfo peer, long roundTripMicros) {}
+
+    @Override
+    public void disconnect(ServerInfo peer) {}
   }
 
   ObservedServer(Path directory, LogConfig logConfig, List<ServerInfo> servers) {
