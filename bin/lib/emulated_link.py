@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
+TCP_CONGESTION = 13
 LIBC = ctypes.CDLL(None, use_errno=True)
 EMULATOR_SOURCE = Path(__file__).parents[2] / "meridel-testing/src/test/c/link_emulator.c"
 
@@ -130,7 +131,7 @@ class EmulatedLink:
                 timer.cancel()
 
     def time_plain_transfer(self, byte_count: int) -> float:
-        """Returns the seconds from the SYN of one BBR connection to the arrival of the last byte."""
+        """Returns the seconds from the SYN of one BBR connection to its last byte's arrival."""
 
         def send_bytes(sender: socket.socket, address: tuple[str, int]) -> None:
             sender.connect(address)
@@ -143,7 +144,7 @@ class EmulatedLink:
         with socket.create_server((get_address(1, 1), 0)) as listener:
             self.enter_side(0)
             with socket.socket() as sender:
-                sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+                sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"bbr")
                 start = time.monotonic()
                 threading.Thread(
                     target=send_bytes, args=(sender, listener.getsockname()), daemon=True

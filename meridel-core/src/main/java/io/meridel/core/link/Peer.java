@@ -10,6 +10,8 @@ import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ServerState;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The link to one other server, with its failure detector. */
@@ -57,7 +59,7 @@ public final class Peer {
   private long connectedAt;
 
   /** For each lane, until when a frame is presumed to be still arriving. */
-  private final long[] receivingUntil = new long[Lane.values().length];
+  private final Map<Lane, Long> receivingUntil = new EnumMap<>(Lane.class);
 
   /** {@code reconnectListener} gets this peer when a live link's connections are replaced. */
   Peer(Context context, Network network, ServerInfo info, Consumer<Peer> reconnectListener) {
@@ -134,15 +136,14 @@ public final class Peer {
    * lost, however long they take.
    */
   public boolean isReceiving(Lane lane) {
-    return context.getNow() < receivingUntil[lane.ordinal()];
+    return context.getNow() < receivingUntil.getOrDefault(lane, 0L);
   }
 
   /** A frame that has been arriving for {@code ageMicros} may pause for as long again. */
   public void onPartialFrame(Lane lane, long ageMicros) {
     recordArrival();
     long pauseMicros = Math.min(ageMicros, SECOND + getPathAllowance());
-    receivingUntil[lane.ordinal()] =
-        Math.max(receivingUntil[lane.ordinal()], context.getNow() + pauseMicros);
+    receivingUntil.merge(lane, context.getNow() + pauseMicros, Math::max);
   }
 
   public long getSilenceDuration() {

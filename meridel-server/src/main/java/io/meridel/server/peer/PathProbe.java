@@ -2,6 +2,7 @@ package io.meridel.server.peer;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -63,7 +64,7 @@ final class PathProbe implements PeerConnection.ConnectListener {
 
   @Override
   public void onConnected(PeerConnection connection) {
-    long startMicros = startMicrosByAttempt.remove(connection);
+    long startMicros = Objects.requireNonNull(startMicrosByAttempt.remove(connection));
     cancelAll();
     peer.onPathOpen(connection, startMicros);
   }

@@ -193,7 +193,7 @@ final class Peer {
   }
 
   private int computeBackoffExponent(WideAreaSocket.Stall stall) {
-    long limitMicros = TIMEOUTS_PER_REPLACEMENT * stall.timeoutMicros() << backoffExponent;
+    long limitMicros = (TIMEOUTS_PER_REPLACEMENT * stall.timeoutMicros()) << backoffExponent;
     return stall.silenceStartMicros() - replacedAtMicros < limitMicros
         ? Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT)
         : 0;

@@ -73,7 +73,7 @@ class SlowLinkScenarioTest {
     }
 
     assertThat(scenario.network.getTransmittedBytes(origin, receiver) - startBytes)
-        .isLessThan(messageCount * LARGE_PAYLOAD_BYTES * 13L / 10);
+        .isLessThan(13L * messageCount * LARGE_PAYLOAD_BYTES / 10);
     scenario.finish();
   }
 

@@ -1,0 +1,1 @@
+"""Modules of the scripts in bin."""
