@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * Keeps a merge paced while a group that granted is replaced. A site has no group during an
  * election, and its new one is not in sync at first, so the others would deliver at once all the
- * backlog that it lacks. Grants stay where they are, and then every connected group's counts.
+ * backlog that it lacks. Grants stay where they are until a new group appears, and then its grant counts at once.
  */
 final class GrantHold {
   private static final long ELECTION_MICROS = SECOND;
@@ -29,10 +29,27 @@ final class GrantHold {
   private final Context context;
   private final Map<Long, Wait> waitsByStream = new HashMap<>();
   private final Map<Long, Long> limitsByStream = new TreeMap<>();
+  private final Map<ProgressTable, Long> appearedAtByGroup = new HashMap<>();
+  private long appearedAt = -HOLD_MICROS;
   private long endsAt = -HOLD_MICROS;
 
   GrantHold(Context context) {
     this.context = context;
+  }
+
+  /** Notes the tables of the connected groups. */
+  void setGroups(List<ProgressTable> tables) {
+    appearedAtByGroup.keySet().retainAll(tables);
+    for (ProgressTable table : tables) {
+      if (appearedAtByGroup.putIfAbsent(table, context.getNow()) == null) {
+        appearedAt = context.getNow();
+      }
+    }
+  }
+
+  /** Returns whether the group of {@code table} may be the one that a hold waits for. */
+  boolean isNewGroup(ProgressTable table) {
+    return appearedAtByGroup.getOrDefault(table, endsAt) >= endsAt - HOLD_MICROS - ELECTION_MICROS;
   }
 
   void start() {
@@ -59,14 +76,15 @@ final class GrantHold {
 
   /**
    * Notes the grant of {@code view}, and applies a hold to it. {@code connectedGrant} is the lowest
-   * grant of all connected groups.
+   * grant of the granting and the new groups.
    */
   ProgressRow limitGrant(ProgressRow own, ProgressRow view, long connectedGrant) {
     long stream = own.stream();
     long granted = view.getGranted();
     Long limit = limitsByStream.get(stream);
     if (limit != null) {
-      boolean electing = context.getNow() < endsAt - HOLD_MICROS + ELECTION_MICROS;
+      long startedAt = endsAt - HOLD_MICROS;
+      boolean electing = appearedAt < startedAt && context.getAge(startedAt) < ELECTION_MICROS;
       granted = Math.min(granted, electing ? limit : Math.max(limit, connectedGrant));
     }
     long reached = Math.max(granted, own.delivered());

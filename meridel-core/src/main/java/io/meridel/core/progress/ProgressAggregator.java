@@ -207,7 +207,7 @@ public final class ProgressAggregator {
         ProgressRow row = other.table().get(stream);
         aggregate.add(row);
         sites.addSource(row, other.granting(), other.basis(), other.serverCount());
-        connectedSites.addSource(row, true, other.basis(), other.serverCount());
+        connectedSites.addSource(row, other.granting() || grantHold.isNewGroup(other.table()), other.basis(), other.serverCount());
       }
       ProgressRow component =
           grantHold.limitGrant(
@@ -245,6 +245,7 @@ public final class ProgressAggregator {
       if (!listGrantingTables(newGroups).containsAll(listGrantingTables(groups))) {
         grantHold.start();
       }
+      grantHold.setGroups(newGroups.stream().map(Source::table).toList());
       changedStreams.addAll(leaderTrackedStreams);
       markAll(ownTable);
       markAll(componentTable);
