@@ -12,26 +12,27 @@ import io.meridel.core.runtime.SyncDelay;
  */
 final class BacklogCredit {
   private static final long MIN_WINDOW_BYTES = 2 << 20;
-  private static final long MIN_HELD_BYTES = 32 << 20;
+  private static final long MIN_LEAD_BYTES = 32 << 20;
 
   private static final long MIN_REQUEST_BYTES = 64 << 10;
   static final int MAX_REQUEST_BYTES = 4 << 20;
   private static final long REQUEST_MICROS = 10 * MILLISECOND;
 
   /** Covers the holder's read, the relay through the owner, the write, and their jitter. */
-  private static final long WINDOW_SLACK_MICROS = SECOND;
+  private static final long WINDOW_SLACK_MICROS = 500 * MILLISECOND;
 
-  /** The time in which a grant passes the view. */
-  private static final long MIN_HELD_MICROS = 400 * MILLISECOND;
+  /** The time in which a request is answered and a grant passes the view. */
+  private static final long MIN_LEAD_MICROS = 800 * MILLISECOND;
 
   /** Also covers the time in which a second holder is asked. */
-  private static final long MAX_HELD_MICROS = 3 * SECOND;
+  private static final long MAX_LEAD_MICROS = 2 * SECOND;
 
   private static final long WRITE_QUEUE_MICROS = 100 * MILLISECOND;
   private static final long STALLED_SYNC_MICROS = 500 * MILLISECOND;
   private static final long MAX_GROWTH_QUEUE_BYTES = 64 << 20;
 
   private static final long RATE_TIME_CONSTANT_MICROS = 250 * MILLISECOND;
+  private static final long DELIVERY_TIME_CONSTANT_MICROS = 500 * MILLISECOND;
   private static final long PEAK_TIME_CONSTANT_MICROS = 2 * SECOND;
 
   private final SyncDelay syncDelay;
@@ -42,6 +43,9 @@ final class BacklogCredit {
   /** Decays only while requests are open, so that a link that flaps resumes at its full rate. */
   private double peakBytesPerSecond;
 
+  private long deliveredBytes;
+  private double deliveredBytesPerSecond;
+  private double peakDeliveredBytesPerSecond;
   private long appendedBytes;
   private double appendedBytesPerSecond;
   private long roundTripMicros;
@@ -55,6 +59,10 @@ final class BacklogCredit {
   void recordArrival(long byteCount) {
     arrivedBytes += byteCount;
     syncDelay.markBacklog();
+  }
+
+  void recordDelivery(long byteCount) {
+    deliveredBytes += byteCount;
   }
 
   void recordAppend(long byteCount) {
@@ -84,6 +92,12 @@ final class BacklogCredit {
     double decay =
         Math.exp(-(double) elapsedMicros / (PEAK_TIME_CONSTANT_MICROS + 4 * roundTripMicros));
     peakBytesPerSecond = Math.max(bytesPerSecond, peakBytesPerSecond * (requesting ? decay : 1));
+    deliveredBytesPerSecond =
+        deliveredBytesPerSecond * Math.exp(-(double) elapsedMicros / DELIVERY_TIME_CONSTANT_MICROS)
+            + (double) deliveredBytes * SECOND / DELIVERY_TIME_CONSTANT_MICROS;
+    deliveredBytes = 0;
+    peakDeliveredBytesPerSecond =
+        Math.max(deliveredBytesPerSecond, peakDeliveredBytesPerSecond * decay);
   }
 
   long getMemoryBytes() {
@@ -108,12 +122,16 @@ final class BacklogCredit {
         computeBytes(peakBytesPerSecond, REQUEST_MICROS), MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
   }
 
-  /** Returns the bytes that may be received and not yet delivered. They should fit the cache. */
-  long computeHeldBytes(long cacheBytes) {
-    long cachedBytes =
-        Math.min(computeBytes(peakBytesPerSecond, MAX_HELD_MICROS), cacheBytes * 3 / 4);
+  /**
+   * Returns the bytes that may be requested and not yet delivered. They should fit the cache. They
+   * follow the rate of delivery, since a transfer at its own speed would delay live traffic.
+   */
+  long computeLeadBytes(long cacheBytes) {
+    double rate = peakDeliveredBytesPerSecond;
+    long cachedBytes = Math.min(computeBytes(rate, MAX_LEAD_MICROS), cacheBytes * 3 / 4);
     return Math.max(
-        Math.max(MIN_HELD_BYTES, cachedBytes), computeBytes(peakBytesPerSecond, MIN_HELD_MICROS));
+        Math.max(MIN_LEAD_BYTES, cachedBytes),
+        computeBytes(rate, MIN_LEAD_MICROS + 2 * roundTripMicros));
   }
 
   /**

@@ -31,8 +31,8 @@ final class BacklogFetcher {
   /** The part of the credit that is divided equally, since a stream that starts has no rate. */
   private static final double EQUAL_SHARE = 0.5;
 
-  private static final long MIN_STREAM_HELD_BYTES = 1 << 20;
-  private static final long DISTANT_STREAM_HELD_BYTES = 128 << 10;
+  private static final long MIN_STREAM_LEAD_BYTES = 1 << 20;
+  private static final long DISTANT_STREAM_LEAD_BYTES = 128 << 10;
   private static final long STALL_LOG_INTERVAL_MICROS = 2 * SECOND;
 
   /** Takes about 1 ms, for which live work waits. */
@@ -156,7 +156,9 @@ final class BacklogFetcher {
     WorkCounter.addVisits(backlogs.size());
     for (StreamBacklog backlog : backlogs.values()) {
       StreamMeter meter = backlog.getMeter();
-      deliveredAt = meter.sampleDelivery(elapsedMicros) ? context.getNow() : deliveredAt;
+      long deliveredBytes = meter.sampleDelivery(elapsedMicros);
+      services.credit().recordDelivery(deliveredBytes);
+      deliveredAt = deliveredBytes > 0 ? context.getNow() : deliveredAt;
       if (growthDue) {
         meter.sampleGrowth();
       }
@@ -293,17 +295,17 @@ final class BacklogFetcher {
     double totalRate = sumDeliveryRates(near);
     double transferringRate = sumDeliveryRates(transferring);
     long windowBytes = services.credit().computeWindowBytes(services.selector().sumWindowBytes());
-    long heldBytes = services.credit().computeHeldBytes(context.getLog().getBacklogCacheBytes());
+    long leadBytes = services.credit().computeLeadBytes(context.getLog().getBacklogCacheBytes());
     for (StreamBacklog backlog : backlogs.values()) {
       if (bounded && backlog.getStream().isDistant()) {
         backlog.setShare(
-            (double) DISTANT_STREAM_HELD_BYTES / heldBytes, 0, DISTANT_STREAM_HELD_BYTES);
+            (double) DISTANT_STREAM_LEAD_BYTES / leadBytes, 0, DISTANT_STREAM_LEAD_BYTES);
       } else {
         double share = computeShare(backlog, totalRate, near.size());
         backlog.setShare(
             share,
             (long) (computeShare(backlog, transferringRate, transferring.size()) * windowBytes),
-            bounded ? Math.max(MIN_STREAM_HELD_BYTES, (long) (share * heldBytes)) : Long.MAX_VALUE);
+            bounded ? Math.max(MIN_STREAM_LEAD_BYTES, (long) (share * leadBytes)) : Long.MAX_VALUE);
       }
     }
   }

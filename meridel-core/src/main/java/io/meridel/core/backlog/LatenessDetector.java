@@ -45,11 +45,11 @@ final class LatenessDetector {
   }
 
   /**
-   * Returns whether a request for which delivery has waited for {@code stallMicros} is late however
-   * high the usual latency is. That stays high after a burst, since a stall gives no samples.
+   * Returns whether a request for which delivery has waited for {@code stallMicros} is late.
+   * Several usual latencies would be too long after a burst, since a stall gives no new samples.
    */
   boolean isStalled(OpenRequest request, long stallMicros, long slackMicros) {
-    return isOvertaken(request) && stallMicros > MAX_STALL_MICROS + slackMicros;
+    return isOvertaken(request) && stallMicros > MAX_STALL_MICROS + slackMicros + latencyMicros;
   }
 
   /** Returns whether the path of a late request is slow throughout, and not just delayed once. */

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class PathSelector {
   private static final long MAX_PIECE_BYTES = 3 << 20;
 
+  /** An owner sends a piece to its whole site in one burst, behind which live traffic waits. */
+  private static final long MAX_LARGE_SITE_PIECE_BYTES = 1 << 20;
+
+  private static final int SMALL_SITE_SIZE = 8;
+
   /** The classes of piece lengths are wide, so that the servers of a site compute the same. */
   private static final int PIECE_BITS_STEP = 2;
 
@@ -75,9 +80,11 @@ final class PathSelector {
     this.links = links;
   }
 
-  /** Returns the messages of one piece, which then has from 0.75 to 3 MiB. */
-  static long computePieceLength(double messageBytes) {
-    long maxLength = (long) Math.max(1, MAX_PIECE_BYTES / Math.max(1, messageBytes));
+  /** Returns the messages of one piece, which then has over a quarter of the maximum size. */
+  long computePieceLength(double messageBytes) {
+    int siteSize = links.getRoster().getSiteMembers(context.getSelf().site()).size();
+    long maxBytes = siteSize > SMALL_SITE_SIZE ? MAX_LARGE_SITE_PIECE_BYTES : MAX_PIECE_BYTES;
+    long maxLength = (long) Math.max(1, maxBytes / Math.max(1, messageBytes));
     int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxLength);
     return 1L << (bits - bits % PIECE_BITS_STEP);
   }

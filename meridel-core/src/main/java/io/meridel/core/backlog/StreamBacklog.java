@@ -20,7 +20,7 @@ final class StreamBacklog {
   private static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
   private static final int LOOKAHEAD_WINDOWS = 4;
-  private static final double GRANT_LEAD_SECONDS = 1;
+  private static final double GRANT_LEAD_SECONDS = 0.3;
 
   private final FetchServices services;
   private final Context context;
@@ -34,8 +34,8 @@ final class StreamBacklog {
   /** The bytes beyond the received prefix that this stream's share of the window allows. */
   private long windowBytes = MIN_WINDOW_BYTES;
 
-  /** Its share of the bytes that may be received and not delivered. */
-  private long maxHeldBytes = Long.MAX_VALUE;
+  /** Its share of the bytes that may be requested and not delivered. */
+  private long maxLeadBytes = Long.MAX_VALUE;
 
   /** The stream's part of the rate of delivery. */
   private double share = 1;
@@ -89,15 +89,15 @@ final class StreamBacklog {
     return !transfers.isEmpty() || buffer.getByteCount() > 0;
   }
 
-  void setShare(double share, long windowBytes, long maxHeldBytes) {
+  void setShare(double share, long windowBytes, long maxLeadBytes) {
     this.share = share;
     this.windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes);
-    this.maxHeldBytes = maxHeldBytes;
+    this.maxLeadBytes = maxLeadBytes;
   }
 
   /** A side stream is acknowledged while it is held, so its copies must not wait for delivery. */
   boolean mayHoldMore() {
-    return stream.isSideStream() || services.sink().getHeldBytes(stream) < maxHeldBytes;
+    return stream.isSideStream() || services.sink().getHeldBytes(stream) < maxLeadBytes;
   }
 
   /** Returns how much backlog of all streams is delivered before this stream's first gap. */
@@ -199,7 +199,7 @@ final class StreamBacklog {
     long allowedBytes =
         Math.min(
             Math.max(windowBytes, (long) (4 * meter.getBatchBytes())),
-            services.sink().computeCreditBytes(stream));
+            Math.min(services.sink().computeCreditBytes(stream), computeUnheldLeadBytes()));
     if (sequence > computeEnd() || !mayRequest(sequence, services.credit().getMemoryBytes())) {
       return false;
     }
@@ -309,7 +309,7 @@ final class StreamBacklog {
             window == null ? Long.MAX_VALUE : window.computeRequestBytes());
     long batchLength = countMessages((long) meter.getBatchBytes());
     return Math.min(
-        PathSelector.computePieceLength(meter.getMeanMessageBytes()),
+        services.selector().computePieceLength(meter.getMeanMessageBytes()),
         Long.highestOneBit(Math.max(countMessages(requestBytes), 2 * batchLength - 1)));
   }
 
@@ -319,6 +319,12 @@ final class StreamBacklog {
         || (!stream.isDistant()
             && services.sink().getHeldBytes(stream)
                 < meter.getDeliveredBytesPerSecond() * GRANT_LEAD_SECONDS);
+  }
+
+  private long computeUnheldLeadBytes() {
+    return stream.isSideStream()
+        ? Long.MAX_VALUE
+        : maxLeadBytes - services.sink().getHeldBytes(stream);
   }
 
   private long computeEnd() {
@@ -354,7 +360,8 @@ final class StreamBacklog {
 
   private long computePieceKey(long sequence) {
     return Ids.mix(
-        stream.getId(), sequence / PathSelector.computePieceLength(meter.getMeanMessageBytes()));
+        stream.getId(),
+        sequence / services.selector().computePieceLength(meter.getMeanMessageBytes()));
   }
 
   private long countLookaheadMessages() {

@@ -33,14 +33,14 @@ final class StreamMeter {
     recentBatchCount += ANSWER_WEIGHT * (batchCount - recentBatchCount);
   }
 
-  /** Returns whether delivery has advanced in the {@code elapsedMicros} since the last call. */
-  boolean sampleDelivery(long elapsedMicros) {
+  /** Returns the bytes that were delivered in the {@code elapsedMicros} since the last call. */
+  long sampleDelivery(long elapsedMicros) {
     long messageCount = Math.max(0, stream.getDeliveryAppended() - deliveredSequence);
     deliveredSequence = stream.getDeliveryAppended();
     deliveredBytesPerSecond =
         deliveredBytesPerSecond * Math.exp(-(double) elapsedMicros / SECOND)
             + messageCount * getMessageBytes();
-    return messageCount > 0;
+    return (long) (messageCount * getMessageBytes());
   }
 
   /** Must be called once a second. A heal reveals a backlog at once, and that step is no growth. */

@@ -8,6 +8,7 @@ import io.meridel.core.subscription.Subscriptions;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,14 +28,22 @@ public final class GrantPolicy {
   private static final long LOG_INTERVAL_MICROS = 5 * SECOND;
   private static final double EQUAL_SHARE_WEIGHT = 0.25;
 
+  /** The minimum rate must hold even when busy members take longer than the feedback delay. */
+  private static final double REQUIRED_LEAD = 3;
+
   private final Context context;
 
   private final Subscriptions subscriptions;
   private final CurrentView view;
   private final GrantWindow window = new GrantWindow();
+  private final MergeRateLimit rateLimit = new MergeRateLimit();
   private final Map<StreamState, StreamGrant> streamGrants = new HashMap<>();
   private final Set<StreamGrant> activeGrants = new LinkedHashSet<>();
   private double liveWorkPerSecond;
+
+  /** The messages by which the delivery of all backlog is behind the minimum rate. */
+  private double owedMessageCount;
+
   private long sampledAt;
   private long updatedAt;
   private long limitedAt;
@@ -83,7 +92,7 @@ public final class GrantPolicy {
    * Advances the grant. {@code feedbackDelay} is how long a grant takes to reach all members, and
    * so how far it must run ahead.
    */
-  public void tick(long feedbackDelay) {
+  public void tick(long feedbackDelay, int serverCount) {
     double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
     updatedAt = context.getNow();
     boolean merging = context.getAge(limitedAt) <= MERGE_END_TIMEOUT;
@@ -91,6 +100,7 @@ public final class GrantPolicy {
     long lag = subscriptions.measureLiveLag(mergeStartedAt, window.getEpisodeLagMicros());
     if (!merging) {
       window.recordBaseline(lag, liveWorkPerSecond * feedbackDelay / SECOND, seconds);
+      rateLimit.reset(serverCount);
     }
     updateWindow(lag, feedbackDelay, seconds);
     sampleGrowth();
@@ -119,14 +129,15 @@ public final class GrantPolicy {
     }
     loggedAt = context.getNow();
     context.logInfo(
-        "merging %d of %d streams at %d KiB/s of work, with a subscriber lag of %d ms, %s; the minimum rate of a stream is %d msg/s"
+        "merging %d of %d streams at %d KiB/s of work, with a subscriber lag of %d ms, %s, %s, and a minimum of %d msg/s"
             .formatted(
                 paced.stream().filter(grant -> !grant.getStream().isDistant()).count(),
                 paced.size(),
                 (long) paced.stream().mapToDouble(StreamGrant::getUsedRate).sum() >> 10,
                 lag / Context.MILLISECOND,
                 window,
-                (long) computeMinimumRate(paced)));
+                rateLimit,
+                (long) summarizeRequiredRates(paced).getSum()));
   }
 
   /**
@@ -134,7 +145,17 @@ public final class GrantPolicy {
    * the minimum of its members' and the streams depend on each other.
    */
   private void advanceGrants(List<StreamGrant> foreign, double seconds, double feedbackSeconds) {
-    double minimumRate = computeMinimumRate(foreign);
+    DoubleSummaryStatistics requiredRates = summarizeRequiredRates(foreign);
+    double totalRate = requiredRates.getSum();
+    owedMessageCount =
+        Math.clamp(
+            owedMessageCount + totalRate * seconds,
+            -totalRate,
+            REQUIRED_LEAD * totalRate * feedbackSeconds);
+    // The streams depend on each other, so each gets the rate that the longest needs. That is too
+    // much for streams that were slower, so it pauses while the total is ahead.
+    double minimumRate = requiredRates.getMax();
+    double leadSeconds = owedMessageCount > 0 ? REQUIRED_LEAD * feedbackSeconds : 0;
     double usedRate = foreign.stream().mapToDouble(StreamGrant::getUsedRate).sum();
     double equalWeight = 1 + EQUAL_SHARE_WEIGHT * usedRate;
     long nearCount = foreign.stream().filter(grant -> !grant.getStream().isDistant()).count();
@@ -143,7 +164,7 @@ public final class GrantPolicy {
       double fraction =
           (streamGrant.getUsedRate() + equalWeight / sharingCount) / (usedRate + equalWeight);
       streamGrant.updateGrant(
-          fraction * window.computeLeadWork(), minimumRate, seconds, feedbackSeconds);
+          fraction * window.computeLeadWork(), minimumRate, seconds, leadSeconds);
     }
   }
 
@@ -155,13 +176,15 @@ public final class GrantPolicy {
       double work = streamGrant.sampleDeliveredWork(seconds);
       if (isForeign(streamGrant.getStream())) {
         deliveredWork += work;
+        owedMessageCount -= streamGrant.getSampledMessageCount();
         usedRate += streamGrant.getUsedRate();
       } else {
         liveWorkPerSecond += streamGrant.getUsedRate();
       }
     }
     window.setViewSize(view.getMembers().size());
-    window.setCongestionRatio(context.getLoad().getCongestionRatio());
+    rateLimit.update(context.getLoad().getCongestionRatio(), usedRate, feedbackDelay, seconds);
+    window.setMaxWorkPerSecond(rateLimit.getWorkPerSecond());
     window.update(
         context.getNow(),
         deliveredWork,
@@ -184,18 +207,15 @@ public final class GrantPolicy {
     }
   }
 
-  /**
-   * Returns the messages a second that end the merge by its deadline. The streams depend on each
-   * other, so each gets the rate that the longest needs.
-   */
-  private double computeMinimumRate(List<StreamGrant> foreign) {
-    long remainingTime =
-        Math.max(MIN_REMAINING_TIME, MERGE_DEADLINE - context.getAge(mergeStartedAt));
+  /** Returns the messages a second of each stream that end the merge by its deadline. */
+  private DoubleSummaryStatistics summarizeRequiredRates(List<StreamGrant> foreign) {
+    double remainingSeconds =
+        (double) Math.max(MIN_REMAINING_TIME, MERGE_DEADLINE - context.getAge(mergeStartedAt))
+            / SECOND;
+    double growthShare = rateLimit.computeMinimumRateShare();
     return foreign.stream()
-        .mapToDouble(
-            streamGrant -> streamGrant.computeRequiredRate((double) remainingTime / SECOND))
-        .max()
-        .orElse(0);
+        .mapToDouble(streamGrant -> streamGrant.computeRequiredRate(remainingSeconds, growthShare))
+        .summaryStatistics();
   }
 
   private boolean isForeign(StreamState stream) {

@@ -10,8 +10,7 @@ import java.util.ArrayDeque;
 /**
  * Limits the backlog's work that is granted and that the pacing subscribers have not processed.
  * Subscribers that stop therefore stop the grant at once, and a window that is too large causes a
- * bounded lag. It also shrinks while live traffic is congested. See
- * journal/nothing-waits-for-the-slowest.md.
+ * bounded lag. See journal/nothing-waits-for-the-slowest.md.
  */
 final class GrantWindow {
   private static final long MIN_TARGET_LAG_MICROS = 40 * MILLISECOND;
@@ -40,17 +39,11 @@ final class GrantWindow {
   /** Soon after a lag above the target, the window is near the subscribers' limit. */
   private static final double IDLE_GAIN_AFTER_LAG = 0.5;
 
-  /** Backlog yields at this part of the delay at which admission throttles live traffic. */
-  private static final double TARGET_CONGESTION_RATIO = 0.75;
-
-  /** Backlog may add this to a congestion that exists without it. */
-  private static final double CONGESTION_MARGIN = 0.3;
-
-  private static final double CONGESTION_SECONDS = 0.2;
-  private static final long CONGESTION_DRAIN_MICROS = SECOND;
-
   /** A pause of the merge, which has another cause than the window, does not shrink it. */
   private static final double PEAK_RATE_SECONDS = 5;
+
+  /** The lead that builds up during a pause is delivered in one burst. */
+  private static final double MAX_LEAD_FEEDBACK_DELAYS = 2;
 
   private static final double MIN_WORK = 64 << 10;
   private static final double MAX_WINDOWS_PER_FEEDBACK_DELAY = 2;
@@ -68,16 +61,13 @@ final class GrantWindow {
 
   private double windowWork = INITIAL_WORK;
   private double initialWork = INITIAL_WORK;
-  private double congestionRatio;
-  private double meanCongestionRatio;
-  private double baselineCongestionRatio;
   private double peakWorkPerSecond;
-  private long enlargedAt = Long.MIN_VALUE / 2;
   private long laggedAt = Long.MIN_VALUE / 2;
   private double baselineLagMicros;
   private double targetMicros = MIN_TARGET_LAG_MICROS;
   private long updatedAt;
   private boolean smallView = true;
+  private double maxWorkPerSecond = Double.POSITIVE_INFINITY;
 
   /**
    * Takes a sample outside a merge. Its lag is the baseline, which no slower merge could remove.
@@ -108,7 +98,6 @@ final class GrantWindow {
       long feedbackMicros,
       boolean limiting) {
     double seconds = (double) Math.min(now - updatedAt, SECOND / 10) / SECOND;
-    updateCongestion(now, seconds);
     peakWorkPerSecond =
         Math.max(workPerSecond, peakWorkPerSecond * (1 - seconds / PEAK_RATE_SECONDS));
     double processedWork = updateQueue(now, deliveredWork, lagMicros);
@@ -118,7 +107,6 @@ final class GrantWindow {
     if (now - laggedAt > feedbackMicros) {
       gain = gain < 1 ? Math.max(gain, IDLE_GAIN_AFTER_LAG) : IDLE_GAIN;
     }
-    gain = Math.min(gain, computeMaxGain());
     // An unused window is unproven, and would cause a burst when another limit is lifted.
     double provenRate = Math.max(Math.max(1, gain) * workPerSecond, peakWorkPerSecond);
     double provenWork = Math.max(initialWork, 2 * provenRate * feedbackMicros / SECOND);
@@ -129,17 +117,19 @@ final class GrantWindow {
             provenWork);
     // A window that is granted at once would return as one burst in every round.
     double stepWork =
-        MAX_WINDOWS_PER_FEEDBACK_DELAY * windowWork * (now - updatedAt) / feedbackMicros;
+        Math.min(
+            maxWorkPerSecond * seconds,
+            MAX_WINDOWS_PER_FEEDBACK_DELAY * windowWork * (now - updatedAt) / feedbackMicros);
     updatedAt = now;
+    double maxLeadWork = MAX_LEAD_FEEDBACK_DELAYS * maxWorkPerSecond * feedbackMicros / SECOND;
     leadWork =
         Math.min(
-            Math.max(0, windowWork - queuedWork),
-            Math.max(-windowWork, leadWork - deliveredWork) + stepWork);
+            Math.clamp(windowWork - queuedWork, 0, maxLeadWork),
+            Math.max(-Math.min(windowWork, maxLeadWork), leadWork - deliveredWork) + stepWork);
   }
 
-  /** See {@link io.meridel.core.runtime.LoadSignals#getCongestionRatio}. */
-  void setCongestionRatio(double ratio) {
-    congestionRatio = ratio;
+  void setMaxWorkPerSecond(double workPerSecond) {
+    maxWorkPerSecond = workPerSecond;
   }
 
   void setViewSize(int memberCount) {
@@ -164,44 +154,13 @@ final class GrantWindow {
 
   @Override
   public String toString() {
-    return "a window of %d KiB, a target lag of %d ms and a congestion of %d%%"
-        .formatted(
-            (long) windowWork >> 10,
-            getTargetLagMicros() / MILLISECOND,
-            (long) (100 * meanCongestionRatio));
+    return "a window of %d KiB for a lag of %d ms"
+        .formatted((long) windowWork >> 10, getTargetLagMicros() / MILLISECOND);
   }
 
   /** Returns how far the grant may run ahead of delivery. */
   double computeLeadWork() {
     return Math.max(0, leadWork);
-  }
-
-  /**
-   * A window of the initial size is not the cause of a congestion that lasts, so that is the
-   * baseline.
-   */
-  private void updateCongestion(long now, double seconds) {
-    meanCongestionRatio +=
-        (Math.max(0, congestionRatio) - meanCongestionRatio) * seconds / CONGESTION_SECONDS;
-    enlargedAt = windowWork > initialWork ? now : enlargedAt;
-    if (now - enlargedAt > CONGESTION_DRAIN_MICROS) {
-      baselineCongestionRatio = Math.max(baselineCongestionRatio, meanCongestionRatio);
-    }
-    baselineCongestionRatio -=
-        Math.max(0, baselineCongestionRatio - meanCongestionRatio)
-            * seconds
-            / BASELINE_FALL_SECONDS;
-  }
-
-  /** Returns the gain that live traffic allows. */
-  private double computeMaxGain() {
-    double headroom =
-        Math.max(TARGET_CONGESTION_RATIO, baselineCongestionRatio + CONGESTION_MARGIN)
-            - meanCongestionRatio;
-    if (headroom >= 0) {
-      return IDLE_GAIN * Math.min(1, headroom / TARGET_CONGESTION_RATIO);
-    }
-    return windowWork > initialWork ? Math.max(-1, 2 * headroom) : 0;
   }
 
   /** Returns the work that has left the queue. */

@@ -5,9 +5,6 @@ import io.meridel.core.stream.StreamState;
 
 /** This server's grant of one stream, as a position in the stream's {@link WorkIndex}. */
 final class StreamGrant {
-  /** The minimum rate must hold even when busy members take longer than the feedback delay. */
-  private static final double REQUIRED_LEAD = 3;
-
   private static final double USED_RATE_SECONDS = 0.3;
 
   private final StreamState stream;
@@ -21,6 +18,7 @@ final class StreamGrant {
   private long grantedSequence;
 
   private long sampledDelivered;
+  private long sampledMessageCount;
   private double usedRate;
   private long sampledKnown;
   private double sampledGrowth;
@@ -45,11 +43,17 @@ final class StreamGrant {
   /** Returns the work delivered in the {@code seconds} since the previous call. */
   double sampleDeliveredWork(double seconds) {
     double previousWork = index.computeWork((double) sampledDelivered);
+    sampledMessageCount = stream.getDelivered() - sampledDelivered;
     sampledDelivered = stream.getDelivered();
     index.trimTo(sampledDelivered);
     deliveredWork = index.computeWork((double) sampledDelivered);
     usedRate += (deliveredWork - previousWork - usedRate * seconds) / USED_RATE_SECONDS;
     return deliveredWork - previousWork;
+  }
+
+  /** Returns the messages that the last {@link #sampleDeliveredWork} has covered. */
+  long getSampledMessageCount() {
+    return sampledMessageCount;
   }
 
   /** Returns the recently delivered work a second. */
@@ -69,23 +73,28 @@ final class StreamGrant {
     return sampledGrowth == 0 && stream.getReceived() <= stream.getDelivered();
   }
 
-  /** Returns the messages a second that deliver the stream's backlog in {@code seconds}. */
-  double computeRequiredRate(double seconds) {
+  /**
+   * Returns the messages a second that deliver the stream's backlog in {@code seconds}, while
+   * {@code growthShare} of its growth counts.
+   */
+  double computeRequiredRate(double seconds, double growthShare) {
+    double growth = growthShare * growthPerSecond;
     return Math.max(
-        DelayController.MIN_RATE_TO_GROWTH * growthPerSecond,
-        growthPerSecond + (stream.getKnown() - stream.getDelivered()) / seconds);
+        DelayController.MIN_RATE_TO_GROWTH * growth,
+        growth + (stream.getKnown() - stream.getDelivered()) / seconds);
   }
 
   /**
    * Grants {@code leadWork} beyond the delivered prefix, or what {@code minimumRate} messages a
-   * second require if that is more. A grant that reaches into a batch releases all of it.
+   * second require if that is more, up to {@code leadSeconds} of them. A grant that reaches into a
+   * batch releases all of it.
    */
-  void updateGrant(double leadWork, double minimumRate, double seconds, double feedbackSeconds) {
+  void updateGrant(double leadWork, double minimumRate, double seconds, double leadSeconds) {
     requiredSequence =
         Math.clamp(
             requiredSequence + minimumRate * seconds,
             sampledDelivered - minimumRate,
-            sampledDelivered + REQUIRED_LEAD * minimumRate * feedbackSeconds);
+            Math.max(requiredSequence, sampledDelivered + minimumRate * leadSeconds));
     double windowSequence =
         leadWork > 0
             ? Math.max(sampledDelivered + 1.0, index.computeSequence(deliveredWork + leadWork))

@@ -117,7 +117,7 @@ public final class ControlPlane {
     election.tick();
     long propagationMicros = reports.computePropagationDelayMicros();
     deliveryRule.setGrantDelay(propagationMicros);
-    grantPolicy.tick(propagationMicros);
+    grantPolicy.tick(propagationMicros, links.getRoster().getMembers().size());
     exchange.tick();
     deliveryRule.setStartPhase(exchange.findStartPhase());
     flusher.tick();

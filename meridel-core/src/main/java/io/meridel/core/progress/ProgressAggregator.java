@@ -207,7 +207,11 @@ public final class ProgressAggregator {
         ProgressRow row = other.table().get(stream);
         aggregate.add(row);
         sites.addSource(row, other.granting(), other.basis(), other.serverCount());
-        connectedSites.addSource(row, other.granting() || grantHold.isNewGroup(other.table()), other.basis(), other.serverCount());
+        connectedSites.addSource(
+            row,
+            other.granting() || grantHold.isNewGroup(other.table()),
+            other.basis(),
+            other.serverCount());
       }
       ProgressRow component =
           grantHold.limitGrant(

@@ -17,6 +17,7 @@ final class GrantWindowTest {
   private static final double CAPACITY = 1.5e9;
 
   private final GrantWindow window = new GrantWindow();
+  private final MergeRateLimit rateLimit = new MergeRateLimit();
   private final List<Double> grantedByTick = new ArrayList<>();
   private final List<Double> deliveredByTick = new ArrayList<>();
   private double deliveredWork;
@@ -69,15 +70,20 @@ final class GrantWindowTest {
     runSeconds(3, CAPACITY);
     assertThat(runSeconds(5, CAPACITY).utilization()).isBetween(0.001, 0.1);
     congestingRate = Double.POSITIVE_INFINITY;
-    runSeconds(1, CAPACITY);
+    runSeconds(2, CAPACITY);
     assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
   }
 
   @Test
-  void growsDespiteCongestionThatExistsWithoutBacklog() {
-    fixedCongestionRatio = 0.9;
-    runSeconds(6, CAPACITY);
-    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
+  void largeClusterReachesItsTargetCongestionWithoutThrottlingLiveTraffic() {
+    rateLimit.reset(320);
+    fixedCongestionRatio = 0.2;
+    // Admission would throttle at 0.8 of this, and the target is at 0.4.
+    congestingRate = CAPACITY / 4;
+    for (int second = 0; second < 20; second++) {
+      assertThat(runSeconds(1, CAPACITY).utilization() * 4)
+          .isBetween(second < 10 ? 0.02 : 0.3, 0.6);
+    }
   }
 
   @Test
@@ -107,7 +113,9 @@ final class GrantWindowTest {
         processedTickCount++;
       }
       long lagMicros = (tick + 1 - processedTickCount) * TICK_INTERVAL;
-      window.setCongestionRatio(fixedCongestionRatio + usedRate / congestingRate);
+      double congestionRatio = fixedCongestionRatio + usedRate / congestingRate;
+      rateLimit.update(congestionRatio, usedRate, FEEDBACK_MICROS, 1.0 / TICKS_PER_SECOND);
+      window.setMaxWorkPerSecond(rateLimit.getWorkPerSecond());
       window.update(tick * TICK_INTERVAL, work, usedRate, lagMicros, FEEDBACK_MICROS, true);
       grantedByTick.add(deliveredWork + window.computeLeadWork());
       maxLagMicros = Math.max(maxLagMicros, lagMicros);

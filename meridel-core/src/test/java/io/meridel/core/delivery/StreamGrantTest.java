@@ -39,6 +39,6 @@ class StreamGrantTest {
             List.of()));
     streams.advanceKnown(stream, 48_000);
 
-    assertThat(new StreamGrant(stream).computeRequiredRate(480)).isEqualTo(100);
+    assertThat(new StreamGrant(stream).computeRequiredRate(480, 1)).isEqualTo(100);
   }
 }

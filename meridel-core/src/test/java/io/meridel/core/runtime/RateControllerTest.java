@@ -1,4 +1,4 @@
-package io.meridel.core.admission;
+package io.meridel.core.runtime;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;

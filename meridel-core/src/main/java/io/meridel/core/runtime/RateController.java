@@ -1,18 +1,19 @@
-package io.meridel.core.admission;
+package io.meridel.core.runtime;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 /**
- * Sets the bytes a second that one server admits, from the queueing delay of admitted messages.
+ * Sets the bytes a second that one server admits, from the queueing delay of admitted messages. A
+ * merge uses the same law for its backlog.
  *
  * <p>That delay is the integral of the excess load, so this is a PI controller on the logarithm of
  * the limit. The proportional term falls and rises with the delay, so a short stall leaves little
  * behind. The gains follow the feedback delay, which keeps a cluster of any size stable. See
  * journal/admission.md.
  */
-final class RateController {
-  static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
+public final class RateController {
+  public static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
 
   /** The time constant with which a limit that is not used shrinks. */
   private static final long UNUSED_DECAY_MICROS = 10 * SECOND;
@@ -45,18 +46,19 @@ final class RateController {
    * @param usedRate the bytes a second that this server must be ready to admit
    * @param initialRate the limit of a server that has admitted nothing
    */
-  record Sample(long delayMicros, long propagationMicros, double usedRate, double initialRate) {}
+  public record Sample(
+      long delayMicros, long propagationMicros, double usedRate, double initialRate) {}
 
-  double getLimit() {
+  public double getLimit() {
     return limit;
   }
 
   /** Returns the limit that would apply with no delay. */
-  double getIntegratedLimit() {
+  public double getIntegratedLimit() {
     return integratedLimit;
   }
 
-  void update(Sample sample, long elapsedMicros) {
+  public void update(Sample sample, long elapsedMicros) {
     // A steep response to late feedback would oscillate, so its scale grows with that lateness.
     long scaleMicros =
         TARGET_DELAY_MICROS + Math.max(0, sample.propagationMicros() - TARGET_DELAY_MICROS) / 4;
