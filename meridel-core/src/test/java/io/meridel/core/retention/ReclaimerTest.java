@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 final class ReclaimerTest {
   private static final int SEGMENT_BYTES = 16 << 10;
   private static final long STREAM = 7;
+  private static final long START_MICROS = 2 * Context.SECOND;
 
   /** 2 GB are 128 segments, and 2 TB are 9,000. */
   @Test
@@ -71,7 +72,7 @@ final class ReclaimerTest {
 
     for (int step = 1; step <= 50; step++) {
       long previousBytes = log.getBudgetBytes();
-      node.parts.context.setTime(step * 100L * Context.MILLISECOND, 0);
+      node.parts.context.setTime(START_MICROS + step * 100L * Context.MILLISECOND, 0);
       adjuster.tick();
       assertThat(log.getBudgetBytes()).isBetween(previousBytes * 7 / 8, previousBytes);
       // The spare files that the step has taken are deleted in the background.
@@ -148,6 +149,9 @@ final class ReclaimerTest {
               config, createCountingLog(), new SplittableRandom(1), new NodeListener() {}, 0);
       parts = new NodeAssembly(context, null, null);
       parts.ledger.completeRecovery(0);
+      // A server trims nothing for 2 s after its first tick.
+      parts.leases.tick();
+      context.setTime(START_MICROS, 0);
     }
 
     void appendSegments(long segmentCount) {
