@@ -58,6 +58,11 @@ public final class Ejection {
     return detector.isEjected(member);
   }
 
+  /** Returns whether {@code member} is far slower than most of the group now. */
+  boolean isOutlier(long member) {
+    return detector.isOutlier(member);
+  }
+
   /** Returns whether {@code member} is ejected and cannot log a flush record in time. */
   boolean isStalled(long member) {
     return hasEjected(member) && links.getState(member).hasStalledDisk();
@@ -120,7 +125,8 @@ public final class Ejection {
     }
     detector.update(samples, context.getNow());
     ejected = detector.isEjected(self);
-    if ((ejected && failing && !detector.isOverloaded()) || links.isLeaving(self)) {
+    if ((ejected && detector.isOutlier(self) && !detector.isOverloaded())
+        || links.isLeaving(self)) {
       election.requestHandover();
     }
   }

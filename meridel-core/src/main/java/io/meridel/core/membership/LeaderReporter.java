@@ -24,6 +24,8 @@ import java.util.Set;
  * site.
  */
 final class LeaderReporter {
+  private static final long OUTLIER_JOIN_INTERVAL_MICROS = 5 * Context.SECOND;
+
   private final Context context;
   private final Links links;
   private final Roster roster;
@@ -34,6 +36,9 @@ final class LeaderReporter {
   private final LeaderOverlay overlay;
   private final Election election;
   private final Ejection ejection;
+
+  private long latestViewId;
+  private long latestViewSeenAt;
 
   LeaderReporter(
       Context context,
@@ -57,7 +62,10 @@ final class LeaderReporter {
     this.ejection = ejection;
   }
 
-  /** Announces the members that belong in the view: those that are in sync and can flush. */
+  /**
+   * Announces the members that belong in the view: those that are in sync and can flush. An outlier
+   * that lacks the latest view would probably miss the next one too, so it waits until that is old.
+   */
   void announceTopology() {
     List<Long> members = new ArrayList<>();
     long viewId = view.getId();
@@ -73,7 +81,18 @@ final class LeaderReporter {
         viewId = summary.viewId();
         viewDigest = summary.viewDigest();
       }
-      if (isEligibleForView(follower.getId())) {
+    }
+    if (viewId != latestViewId) {
+      latestViewId = viewId;
+      latestViewSeenAt = context.getNow();
+    }
+    boolean addsOutliers = context.getAge(latestViewSeenAt) > OUTLIER_JOIN_INTERVAL_MICROS;
+    for (Peer follower : election.getInSyncFollowers()) {
+      MembershipFrame.Summary summary = reports.getSummary(follower);
+      if (isEligibleForView(follower.getId())
+          && (summary.viewId() == viewId
+              || addsOutliers
+              || !ejection.isOutlier(follower.getId()))) {
         members.add(follower.getId());
         lowestViewId = Math.min(lowestViewId, summary.viewId());
       }
