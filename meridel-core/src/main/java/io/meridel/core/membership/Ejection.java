@@ -58,11 +58,6 @@ public final class Ejection {
     return detector.isEjected(member);
   }
 
-  /** Returns whether {@code member} is far slower than most of the group now. */
-  boolean isOutlier(long member) {
-    return detector.isOutlier(member);
-  }
-
   /** Returns whether {@code member} is ejected and cannot log a flush record in time. */
   boolean isStalled(long member) {
     return hasEjected(member) && links.getState(member).hasStalledDisk();

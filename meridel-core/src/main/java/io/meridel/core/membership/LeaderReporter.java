@@ -24,8 +24,6 @@ import java.util.Set;
  * site.
  */
 final class LeaderReporter {
-  private static final long OUTLIER_JOIN_INTERVAL_MICROS = 5 * Context.SECOND;
-
   private final Context context;
   private final Links links;
   private final Roster roster;
@@ -36,9 +34,6 @@ final class LeaderReporter {
   private final LeaderOverlay overlay;
   private final Election election;
   private final Ejection ejection;
-
-  private long latestViewId;
-  private long latestViewSeenAt;
 
   LeaderReporter(
       Context context,
@@ -62,10 +57,7 @@ final class LeaderReporter {
     this.ejection = ejection;
   }
 
-  /**
-   * Announces the members that belong in the view: those that are in sync and can flush. An outlier
-   * that lacks the latest view would probably miss the next one too, so it waits until that is old.
-   */
+  /** Announces the members that belong in the view: those that are in sync and can flush. */
   void announceTopology() {
     List<Long> members = new ArrayList<>();
     long viewId = view.getId();
@@ -81,18 +73,7 @@ final class LeaderReporter {
         viewId = summary.viewId();
         viewDigest = summary.viewDigest();
       }
-    }
-    if (viewId != latestViewId) {
-      latestViewId = viewId;
-      latestViewSeenAt = context.getNow();
-    }
-    boolean addsOutliers = context.getAge(latestViewSeenAt) > OUTLIER_JOIN_INTERVAL_MICROS;
-    for (Peer follower : election.getInSyncFollowers()) {
-      MembershipFrame.Summary summary = reports.getSummary(follower);
-      if (isEligibleForView(follower.getId())
-          && (summary.viewId() == viewId
-              || addsOutliers
-              || !ejection.isOutlier(follower.getId()))) {
+      if (isEligibleForView(follower.getId())) {
         members.add(follower.getId());
         lowestViewId = Math.min(lowestViewId, summary.viewId());
       }
