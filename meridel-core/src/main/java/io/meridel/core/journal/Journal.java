@@ -7,6 +7,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
 import io.meridel.wire.WireWriter;
@@ -29,6 +30,7 @@ public final class Journal {
   private final Context context;
   private final SyncQueue syncQueue;
   private final StreamTable streams;
+  private final RecentDuplicates recentDuplicates = new RecentDuplicates();
   private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
   private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
   private final ExposureTimes exposureTimes = new ExposureTimes();
@@ -190,6 +192,12 @@ public final class Journal {
         : POSITION_CODEC.read(new WireReader(SharedBuffer.wrap(ByteBuffer.wrap(bytes))));
   }
 
+  /** Returns false if no durable record from {@code firstIndex} on repeats {@code producer}. */
+  public boolean mayHaveDuplicate(ProducerId producer, long firstIndex) {
+    return getDurableHead().duplicateEnd() > firstIndex
+        && recentDuplicates.getEnd(producer) > firstIndex;
+  }
+
   /** Moves the head past the record at {@code index}, during recovery too. */
   public void advanceHead(long index, JournalRecord.Event event) {
     Frontier delivered = head.delivered();
@@ -203,7 +211,10 @@ public final class Journal {
           delivered =
               streams.extend(
                   delivered, batch.stream(), batch.firstSequence(), batch.lastSequence());
-          duplicateEnd = batch.duplicateCounts().isEmpty() ? duplicateEnd : index + 1;
+          if (!batch.duplicateCounts().isEmpty()) {
+            duplicateEnd = index + 1;
+            recentDuplicates.addBatch(batch, index);
+          }
         }
       }
       case JournalRecord.BaselineAdopted adopted ->

@@ -48,9 +48,9 @@ final class FirstCopySearch {
     this.journal = journal;
   }
 
-  /** Returns whether a durable record from {@code firstIndex} on delivers any duplicate. */
-  boolean hasDuplicatesFrom(long firstIndex) {
-    return journal.getDurableHead().duplicateEnd() > firstIndex;
+  /** Returns whether a run that was accepted at {@code journalIndex} may have an earlier copy. */
+  boolean mayHaveEarlierCopy(ProducerId producer, long journalIndex) {
+    return journal.mayHaveDuplicate(producer, journalIndex);
   }
 
   /**

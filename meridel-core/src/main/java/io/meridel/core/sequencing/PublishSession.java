@@ -429,7 +429,7 @@ final class PublishSession implements Publisher {
       long lastDelivered = context.getLog().getProducerMark(producer);
       return Math.clamp(lastDelivered - stored.firstSequence() + 1, 0, stored.count());
     }
-    return publishing.getFirstCopySearch().hasDuplicatesFrom(run.acceptedJournalIndex())
+    return publishing.getFirstCopySearch().mayHaveEarlierCopy(producer, run.acceptedJournalIndex())
         ? stored.count()
         : 0;
   }
