@@ -59,6 +59,7 @@ public final class ClientPlacement {
     long id = Ids.hashName(server);
     Peer peer = links.find(id);
     return (view.contains(id) || (peer != null && peer.isLocal() && peer.isLive()))
+        && !links.getState(context.getSelfId()).ejected()
         && !isLagging()
         && findMoveReason() == null;
   }
