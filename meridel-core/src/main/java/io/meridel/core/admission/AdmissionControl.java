@@ -53,6 +53,12 @@ public final class AdmissionControl {
   /** Excess load yields before a relay's queue gets it ejected, since each move stalls delivery. */
   private static final double EXCESS_LAG_WEIGHT = 1.5;
 
+  /**
+   * A merge follows the same delay, with seconds of feedback. The load that flowed before it
+   * tolerates this many times as much, so that backlog yields first.
+   */
+  private static final int MERGE_TOLERANCE_FACTOR = 2;
+
   /** The share of the limit for which the delivery window is sized when nothing is delivered. */
   private static final double MIN_WINDOW_SHARE = 0.25;
 
@@ -127,6 +133,12 @@ public final class AdmissionControl {
         acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
     double scaledDelayMicros = rawDelayMicros / computeToleranceFactor();
     context.getLoad().setCongestionRatio(scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
+    if (context.getLoad().isMerging() && !rates.hasExcessLoad()) {
+      long relayDelayMicros = computeRelayDelayMicros();
+      scaledDelayMicros =
+          (scaledDelayMicros + (double) relayDelayMicros) / MERGE_TOLERANCE_FACTOR
+              - (double) relayDelayMicros;
+    }
     // Fairness lets a limit grow, but never by slow start.
     long delayMicros =
         Math.max(

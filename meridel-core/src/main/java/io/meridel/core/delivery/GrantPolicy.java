@@ -104,6 +104,7 @@ public final class GrantPolicy {
     }
     updateWindow(lag, feedbackDelay, seconds);
     sampleGrowth();
+    context.getLoad().setMerging(merging);
     List<StreamGrant> paced = new ArrayList<>();
     WorkCounter.addVisits(activeGrants.size());
     for (StreamGrant streamGrant : activeGrants) {

@@ -27,6 +27,7 @@ public final class LoadSignals {
   private GrantBasis subscriberBasis = GrantBasis.NO_SUBSCRIBER;
   private boolean blockedBySubscriber;
   private double congestionRatio;
+  private boolean merging;
   private int ownProducerRate;
 
   /** The highest sample of the last one to two seconds. */
@@ -192,6 +193,15 @@ public final class LoadSignals {
 
   public void setCongestionRatio(double ratio) {
     congestionRatio = ratio;
+  }
+
+  /** Returns whether backlog waits for its grant, and so can yield to live traffic. */
+  public boolean isMerging() {
+    return merging;
+  }
+
+  public void setMerging(boolean merging) {
+    this.merging = merging;
   }
 
   public int getOwnProducerRate() {
