@@ -81,7 +81,7 @@ public final class MeridelServer implements AutoCloseable {
             ? null
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
     loop = new NodeLoop(config, failureHandler);
-    io = IoThreads.createForClients(config.settings().cores());
+    io = IoThreads.createForClients(config.settings().cores(), config.readMemoryLimits().computePoolCores());
     peerIo = io.createSibling("peer-io");
   }
 

@@ -15,9 +15,6 @@ public record LocalConfig(
     ServerConfig server,
     Settings settings,
     Path baseDirectory) {
-  private static final long BACKLOG_BYTES_PER_CORE = 80 << 20;
-  private static final long MAX_BACKLOG_BYTES = 1 << 30;
-
   public static LocalConfig read(Path clusterFile, String serverId) {
     return ClusterConfig.read(clusterFile)
         .select(serverId, clusterFile.toAbsolutePath().resolveSibling(""));
@@ -73,13 +70,10 @@ public record LocalConfig(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
             new AddedServersFile(this).isClusterFileOutdated(),
-            computeBacklogMemoryBytes()));
+            readMemoryLimits().computeBacklogBytes()));
   }
 
-  /** The cores bound the rate of a merge. The maximum heap size stands for the host's memory. */
-  private long computeBacklogMemoryBytes() {
-    return Math.min(
-        settings.cores() * BACKLOG_BYTES_PER_CORE,
-        Math.min(MAX_BACKLOG_BYTES, Runtime.getRuntime().maxMemory() / 2));
+  public MemoryLimits readMemoryLimits() {
+    return MemoryLimits.readFromJvm(settings.cores());
   }
 }

@@ -36,10 +36,10 @@ public final class IoThreads implements AutoCloseable {
 
   /**
    * Creates threads that trade up to 5 ms of latency for fewer wake-ups once they have many
-   * sockets.
+   * sockets. Their buffer pool is sized for {@code poolCores}.
    */
-  public static IoThreads createForClients(int cores) {
-    return new IoThreads("io", cores, createAllocator(cores), true);
+  public static IoThreads createForClients(int cores, int poolCores) {
+    return new IoThreads("io", cores, createAllocator(poolCores), true);
   }
 
   private IoThreads(String name, int cores, PooledByteBufAllocator allocator, boolean moderated) {

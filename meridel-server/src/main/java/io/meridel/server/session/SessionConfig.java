@@ -40,9 +40,6 @@ public record SessionConfig(
   static final int FILTERS_PER_ALLOWED_CONNECTION = 16;
   static final int REQUESTS_PER_ALLOWED_CONNECTION = 4;
 
-  private static final long BUFFER_BYTES_PER_CORE = 24 << 20;
-  private static final long MAX_BUFFER_BYTES = 128 << 20;
-
   /** For the log, peers and HTTP. A log that cannot open a file stops the server. */
   private static final long RESERVED_FILE_DESCRIPTORS = 8192;
 
@@ -55,7 +52,7 @@ public record SessionConfig(
             Math.toIntExact(settings.maxPayload().bytes()),
             MessageLimits.DEFAULT.maxSubjectBytes()),
         limitConnections(settings.maxConnections(), getFileLimit()),
-        Math.min(MAX_BUFFER_BYTES, settings.cores() * BUFFER_BYTES_PER_CORE),
+        config.readMemoryLimits().computeClientBufferBytes(settings.maxPayload().bytes()),
         Runtime.getRuntime().maxMemory() / 8,
         settings.retainedQuota().bytes());
   }
