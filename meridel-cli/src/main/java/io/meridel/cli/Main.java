@@ -1,6 +1,7 @@
 package io.meridel.cli;
 
 import io.meridel.cli.admin.DrainCommand;
+import io.meridel.cli.admin.LinkCommand;
 import io.meridel.cli.admin.LogCommand;
 import io.meridel.cli.admin.RosterCommand;
 import io.meridel.cli.admin.SubscriptionsCommand;
@@ -51,6 +52,7 @@ public final class Main {
           DrainCommand.class,
           SubscriptionsCommand.class,
           LogCommand.class,
+          LinkCommand.class,
           BenchCommand.class,
           HostsCommand.class,
           CommandLine.HelpCommand.class);

@@ -42,6 +42,7 @@ public final class Administration {
   public final ConfigAnnouncer announcer;
   public final LocalSettings localSettings;
   public final BudgetSetting budget;
+  public final BacklogLimitSetting backlogLimits;
   private final ConfigFetcher fetcher;
   private final Readiness readiness;
   private final LossResponder lossResponder;
@@ -62,6 +63,7 @@ public final class Administration {
       LocalSettings localSettings,
       Readiness readiness,
       BudgetSetting budget,
+      BacklogLimitSetting backlogLimits,
       DurableSubscriptions durableSubscriptions,
       Drain drain,
       RetirementRisk risk,
@@ -79,6 +81,7 @@ public final class Administration {
     this.localSettings = localSettings;
     this.readiness = readiness;
     this.budget = budget;
+    this.backlogLimits = backlogLimits;
     this.configChangeFactory = configChangeFactory;
     this.lossResponder = lossResponder;
     this.rosterChangeFactory = rosterChangeFactory;
@@ -140,6 +143,7 @@ public final class Administration {
           durableSubscriptions.queries.onAnswer(sender, answer);
       case AdminFrame.ConfigQuery query -> sender.send(config.answerQuery(query));
       case AdminFrame.ConfigPage page -> fetcher.onPage(sender, page);
+      case AdminFrame.ConfigPush push -> fetcher.mergeEntries(push.entries());
       case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
       default ->
           leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
@@ -150,6 +154,7 @@ public final class Administration {
     announcer.tick();
     fetcher.tick();
     budget.tick();
+    backlogLimits.tick();
     drain.tick();
     risk.tick();
     durableSubscriptions.tick();

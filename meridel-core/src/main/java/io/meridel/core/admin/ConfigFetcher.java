@@ -64,8 +64,9 @@ public final class ConfigFetcher {
     }
   }
 
-  void onPage(Peer sender, AdminFrame.ConfigPage page) {
-    for (ControlRecord.ConfigEntry entry : page.entries()) {
+  /** Applies the entries of a neighbour that are newer than this server's. */
+  void mergeEntries(List<ControlRecord.ConfigEntry> entries) {
+    for (ControlRecord.ConfigEntry entry : entries) {
       if (config.isNewer(entry)) {
         if (hasSpaceFor(entry)) {
           journal.append(new JournalRecord.ConfigFetched(entry));
@@ -73,6 +74,10 @@ public final class ConfigFetcher {
         config.apply(entry);
       }
     }
+  }
+
+  void onPage(Peer sender, AdminFrame.ConfigPage page) {
+    mergeEntries(page.entries());
     if (!sender.equals(source)) {
       return;
     }

@@ -36,6 +36,10 @@ public final class ReplicatedConfig {
     return entriesByKey.get(key);
   }
 
+  List<ConfigEntry> listEntries(String keyPrefix) {
+    return List.copyOf(entriesByKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values());
+  }
+
   List<ControlRecord> createRecords(Map<String, String> valuesByKey, long wallMillis) {
     highestVersion = Math.max(highestVersion + 1, wallMillis);
     return valuesByKey.entrySet().stream()

@@ -19,6 +19,8 @@ public final class Backlog {
   private final StreamTable streams;
   private final CurrentView view;
   private final BatchSink sink;
+  private final LinkLimits limits;
+  private final PathSelector selector;
   private final BacklogFetcher fetcher;
   private final RangeResponder responder;
   private final HolderDirectory directory;
@@ -33,17 +35,24 @@ public final class Backlog {
     this.streams = streams;
     this.view = view;
     this.sink = sink;
+    this.limits = new LinkLimits(context, links);
+    this.selector = new PathSelector(context, links, view, limits);
     FetchServices services =
         new FetchServices(
             context,
             links,
             sink,
-            new PathSelector(context, links, view),
+            selector,
+            limits,
             new RequestTable(),
             new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()));
     this.directory = new HolderDirectory(context, streams, links);
     this.fetcher = new BacklogFetcher(services, this::listDemands);
     this.responder = new RangeResponder(services, syncDelay, directory, fetcher::find);
+  }
+
+  public LinkLimits getLimits() {
+    return limits;
   }
 
   /** Fetches {@code stream} as ranges until {@link BatchSink#onCaughtUp}. */
@@ -138,6 +147,7 @@ public final class Backlog {
         }
       }
       case RangeFrame.Cancel cancel -> responder.onCancel(sender, cancel);
+      case RangeFrame.LinkUsage usage -> limits.onUsage(usage);
       case RangeFrame.HolderQuery query -> directory.onQuery(sender, query);
       case RangeFrame.Holdings holdings -> onHoldings(sender, holdings);
     }
@@ -152,6 +162,7 @@ public final class Backlog {
   public void tick() {
     fetcher.tick();
     responder.tick();
+    limits.tick();
   }
 
   /** Relays the buffered batches and passes them to the log. Must precede delivery in a cycle. */
@@ -180,6 +191,9 @@ public final class Backlog {
   }
 
   private void onAnswer(Peer sender, RangeFrame.Answer answer) {
+    if (!sender.isLocal() && !selector.isUrgent(streams.get(answer.getStream()), sender)) {
+      limits.onAnswer(sender, answer);
+    }
     if (!responder.onUpstreamAnswer(sender, answer)) {
       fetcher.onAnswer(sender, answer);
       responder.onBatches(streams.get(answer.getStream()));

@@ -9,5 +9,6 @@ record FetchServices(
     Links links,
     BatchSink sink,
     PathSelector selector,
+    LinkLimits limits,
     RequestTable requests,
     BacklogCredit credit) {}

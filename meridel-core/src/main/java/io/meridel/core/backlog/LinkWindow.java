@@ -14,8 +14,7 @@ import io.meridel.core.runtime.DelayController;
  * over the round trip, so a window smaller than one batch still has its effect.
  *
  * <p>The servers of a site request the same ranges, and each range crosses the link once. So the
- * largest of their windows bounds the whole site, and so does any limit on {@link #onRequest}'s
- * pace.
+ * largest of their windows bounds the whole site.
  */
 final class LinkWindow {
   private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
@@ -39,6 +38,7 @@ final class LinkWindow {
   private final Context context;
   private final Links links;
   private final String site;
+  private final LinkLimit limit;
   private final LinkController controller;
   private long inFlightBytes;
   private long lastRequestBytes;
@@ -50,7 +50,8 @@ final class LinkWindow {
   private long answeredAt;
   private long usedAt;
 
-  LinkWindow(Context context, Links links, String site) {
+  LinkWindow(Context context, Links links, String site, LinkLimit limit) {
+    this.limit = limit;
     this.links = links;
     this.site = site;
     this.context = context;
@@ -68,13 +69,13 @@ final class LinkWindow {
   }
 
   long computeRequestBytes() {
-    return (long) computeWindowBytes()
-        / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS);
+    return Math.min(limit.computeMaxRequestBytes(), (long) computeWindowBytes()
+        / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS));
   }
 
   /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
   boolean isOpen() {
-    if (Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
+    if (!limit.isOpen() || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
     if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
@@ -91,6 +92,7 @@ final class LinkWindow {
   }
 
   void onRequest(long byteCount, long pathRoundTripMicros) {
+    limit.onRequest(byteCount);
     roundTripMicros = pathRoundTripMicros;
     usedAt = context.getNow();
     lastRequestBytes = byteCount;

@@ -70,11 +70,13 @@ final class PathSelector {
   private final Context context;
   private final Links links;
   private final CurrentView view;
+  private final LinkLimits limits;
   private final Map<String, LatenessDetector> detectorsBySite = new HashMap<>();
   private final Map<String, LinkWindow> windowsBySite = new HashMap<>();
   private final Map<HolderPath, PathStatistics> statisticsByPath = new HashMap<>();
 
-  PathSelector(Context context, Links links, CurrentView view) {
+  PathSelector(Context context, Links links, CurrentView view, LinkLimits limits) {
+    this.limits = limits;
     this.view = view;
     this.context = context;
     this.links = links;
@@ -155,7 +157,7 @@ final class PathSelector {
   /** Chooses for a site peer, whose window of the link from {@code site} has admitted the range. */
   @Nullable Choice selectForPeer(StreamState stream, List<Holder> holders, String site) {
     Holder holder = selectHolder(stream, holders, path -> findSite(path).equals(site));
-    return holder == null
+    return holder == null || exceedsOtherLimit(stream, holder.path(), site)
         ? null
         : new Choice(holder.path(), holder.lastSequence(), findSite(holder.path()), null, false);
   }
@@ -227,6 +229,12 @@ final class PathSelector {
     return best == null ? null : best.holder();
   }
 
+  /** A site peer has checked only the limit of the link from {@code admittedSite}. */
+  private boolean exceedsOtherLimit(StreamState stream, HolderPath path, String admittedSite) {
+    String site = findSite(path);
+    return !site.equals(admittedSite) && !isUrgent(stream, path.peer()) && limits.getLimit(site).isExceeded();
+  }
+
   private static boolean isPenalized(HolderPath path, PathStatistics statistics) {
     return statistics.isPenalized() && statistics.getFailedAt() >= path.peer().getLiveSince();
   }
@@ -247,7 +255,7 @@ final class PathSelector {
   }
 
   private LinkWindow getWindow(String site) {
-    return windowsBySite.computeIfAbsent(site, _ -> new LinkWindow(context, links, site));
+    return windowsBySite.computeIfAbsent(site, _ -> new LinkWindow(context, links, site, limits.getLimit(site)));
   }
 
   private String findSite(HolderPath path) {

@@ -59,6 +59,9 @@ final class RangeResponder {
   /** The requests that wait for their turn to read the log, oldest first. */
   private final SequencedSet<ServedRange> unreadRanges = new LinkedHashSet<>();
 
+  /** The requests that are forwarded once the {@link LinkLimit} allows it, oldest first. */
+  private final Set<ServedRange> limitedRanges = new LinkedHashSet<>();
+
   private int readCount;
   private long pendingSentAt;
 
@@ -173,6 +176,7 @@ final class RangeResponder {
   /** Answers the requests whose batches have arrived, and starts the next reads. */
   void runCycle() {
     budget.startCycle(context.getNow());
+    List.copyOf(limitedRanges).forEach(this::forward);
     changedStreams.forEach(stream -> dueRanges.addAll(listDemands(stream)));
     changedStreams.clear();
     // The syncs of live traffic wait behind these reads.
@@ -272,6 +276,17 @@ final class RangeResponder {
       end(range, Outcome.UNREACHABLE);
       return;
     }
+    // A requester in a third site does not know the limit of this site's link.
+    if (!range.getPeer().isLocal() && !request.urgent()) {
+      LinkLimit limit = services.limits().getLimit(upstream.getInfo().site());
+      if (!limit.isOpen()) {
+        limitedRanges.add(range);
+        return;
+      }
+      limit.onRequest(request.maxBytes() / StreamBacklog.MAX_BYTES_TO_ESTIMATE);
+    }
+    limitedRanges.remove(range);
+    range.advancedAt = context.getNow();
     range.upstream = upstream;
     range.upstreamEpoch = upstream.getEpoch();
     upstream.requireFastPings();
@@ -305,7 +320,7 @@ final class RangeResponder {
       if (upstream.getEpoch() != range.upstreamEpoch || waitMicros > timeoutMicros) {
         end(range, Outcome.FAILED);
       }
-    } else if (!range.reading) {
+    } else if (!range.reading && !limitedRanges.contains(range)) {
       StreamBacklog backlog = backlogs.apply(range.getStream().getId());
       long received = range.getStream().getReceived();
       if (backlog == null
@@ -352,6 +367,7 @@ final class RangeResponder {
     rangesById.remove(range.getRequest().requestId());
     dueRanges.remove(range);
     unreadRanges.remove(range);
+    limitedRanges.remove(range);
     demandsByStream.computeIfPresent(
         range.getStream(), (_, ranges) -> ranges.remove(range) && ranges.isEmpty() ? null : ranges);
   }

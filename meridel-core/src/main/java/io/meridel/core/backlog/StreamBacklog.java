@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The range fetch of one stream. It decides which gap is requested next, how long, and from whom.
  */
 final class StreamBacklog {
+  /** Messages can be larger than the latest ones, and the holder then stops early. */
+  static final int MAX_BYTES_TO_ESTIMATE = 2;
+
   private static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
   private static final int LOOKAHEAD_WINDOWS = 4;
@@ -227,8 +230,7 @@ final class StreamBacklog {
       return false;
     }
     long length = computeRequestLength(window);
-    // Messages can be larger than the latest ones, and the holder then stops early.
-    long maxBytes = (long) (2 * length * meter.getMessageBytes());
+    long maxBytes = (long) (MAX_BYTES_TO_ESTIMATE * length * meter.getMessageBytes());
     transfers.sendRequest(
         choice,
         sequence,

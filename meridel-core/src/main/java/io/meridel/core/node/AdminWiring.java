@@ -1,6 +1,7 @@
 package io.meridel.core.node;
 
 import io.meridel.core.admin.Administration;
+import io.meridel.core.admin.BacklogLimitSetting;
 import io.meridel.core.admin.BudgetSetting;
 import io.meridel.core.admin.ConfigAnnouncer;
 import io.meridel.core.admin.ConfigChange;
@@ -115,6 +116,7 @@ record AdminWiring(
             announcer,
             parts.initialCatchUp::isPending,
             () -> parts.retained.getLatestState().getByteCount()),
+        new BacklogLimitSetting(parts.context, parts.links, config, parts.replicator.getBacklog().getLimits()),
         durableSubscriptions,
         drain,
         risk,

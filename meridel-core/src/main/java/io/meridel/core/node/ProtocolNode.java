@@ -197,6 +197,7 @@ public final class ProtocolNode implements Node {
           SubscriptionFrame.CursorAnswer _,
           AdminFrame.ConfigQuery _,
           AdminFrame.ConfigPage _,
+          AdminFrame.ConfigPush _,
           AdminFrame.LossQuery _,
           AdminFrame.LossAnswer _ ->
           parts.administration.onFrame(peer, frame);

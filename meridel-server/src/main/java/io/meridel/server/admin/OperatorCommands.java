@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,7 @@ public final class OperatorCommands {
     commands.register("poll", this::poll);
     commands.register("set-budget", this::setBudget);
     commands.register("replicate-budget", this::replicateBudget);
+    commands.register("set-backlog-limit", this::setBacklogLimit);
     commands.register("list-subscriptions", _ -> listSubscriptions());
     commands.register("limit-subscription", this::limitSubscription);
   }
@@ -167,6 +169,29 @@ public final class OperatorCommands {
           }
           return administration.startConfigChange(new ConfigChange.Request(entries, names, result));
         });
+  }
+
+  /** A {@code bytesPerSecond} of 0 removes the limit. */
+  private CompletableFuture<?> setBacklogLimit(JsonNode request) {
+    String firstSite = readText(request, "firstSite");
+    String secondSite = readText(request, "secondSite");
+    JsonNode rate = request.path("bytesPerSecond");
+    if (!rate.isIntegralNumber() || !rate.canConvertToLong() || rate.asLong() < 0) {
+      throw new IllegalArgumentException("bytesPerSecond " + rate + " must be an integer of at least 0");
+    }
+    long bytesPerSecond = rate.asLong();
+    String result =
+        "backlog between %s and %s %s"
+            .formatted(
+                firstSite,
+                secondSite,
+                bytesPerSecond == 0
+                    ? "has no limit"
+                    : String.format(Locale.ROOT, "is limited to %,d bytes a second in each direction", bytesPerSecond));
+    return start(
+        administration ->
+            administration.startConfigChange(
+                administration.backlogLimits.createRequest(firstSite, secondSite, bytesPerSecond, result)));
   }
 
   private ByteSize readBudget(JsonNode request) {

@@ -80,4 +80,8 @@ public sealed interface AdminFrame extends PeerFrame {
    */
   @Tag(191)
   record ConfigPage(long digest, List<ControlRecord.ConfigEntry> entries) implements AdminFrame {}
+
+  /** Configuration entries that must take effect before their delivery. */
+  @Tag(192)
+  record ConfigPush(List<ControlRecord.ConfigEntry> entries) implements AdminFrame {}
 }

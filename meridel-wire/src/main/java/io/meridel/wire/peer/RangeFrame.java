@@ -136,4 +136,8 @@ public sealed interface RangeFrame extends PeerFrame {
       List<Long> returnPath,
       List<Long> hops)
       implements RangeFrame {}
+
+  /** The sender has received {@code byteCount} more of backlog over the limited link to a site. */
+  @Tag(210)
+  record LinkUsage(String site, long byteCount) implements RangeFrame {}
 }
