@@ -142,6 +142,7 @@ public final class MeridelServer implements AutoCloseable {
       throws IOException {
     ServerConfig addresses = config.server();
     config.checkDiskBytes();
+    config.readMemoryLimits().warnIfInsufficient();
     ReloadingAuthenticator users = openUsers();
     Authenticator authenticator = Objects.requireNonNullElse(users, Authenticator.ALLOW_ALL);
     if (tls != null) {
@@ -300,7 +301,7 @@ public final class MeridelServer implements AutoCloseable {
     Settings settings = config.settings();
     return LogConfig.createDefault(
             config.cluster().computeClusterId(), config.server().id(), settings.logBudget().bytes())
-        .withCacheBytes(computeCacheBytes(settings.cores()));
+        .withCacheBytes(Math.min(computeCacheBytes(settings.cores()), config.readMemoryLimits().computeMaxCacheBytes()));
   }
 
   /**

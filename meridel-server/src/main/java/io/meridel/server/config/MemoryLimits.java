@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sizes of a server's buffers outside the heap. Each follows the cores, up to its share of the
@@ -48,14 +49,21 @@ public record MemoryLimits(int cores, long memoryBytes, long maxHeapBytes) {
     return new MemoryLimits(cores, memoryBytes, Runtime.getRuntime().maxMemory());
   }
 
-  /** Returns the memory that the server can use with a full heap and the smallest buffers. */
-  public long computeRequiredBytes() {
-    return maxHeapBytes + JVM_BYTES + MIN_BUFFER_BYTES;
+  /** Logs a warning if a full heap and the smallest buffers exceed the memory. */
+  public void warnIfInsufficient() {
+    if (maxHeapBytes + JVM_BYTES + MIN_BUFFER_BYTES > memoryBytes) {
+      LoggerFactory.getLogger("server")
+          .warn(
+              "the memory of {} MiB is less than the maximum heap size of {} MiB plus {} MiB; lower -Xmx or add memory",
+              memoryBytes / MIB,
+              maxHeapBytes / MIB,
+              (JVM_BYTES + MIN_BUFFER_BYTES) / MIB);
+    }
   }
 
-  /** Returns the limit on the log's cache, including its growth under load and in a merge. */
+  /** Returns the limit on the size of the log's cache. A merge can double that size. */
   public long computeMaxCacheBytes() {
-    return computeShareBytes(CACHE_SHARE);
+    return computeShareBytes(CACHE_SHARE) / 2;
   }
 
   /** Returns the limit on backlog that is requested and not yet in the log. */
