@@ -81,7 +81,9 @@ public final class MeridelServer implements AutoCloseable {
             ? null
             : new Tls(new SecurityDirectory(securityDirectory), config.server().id());
     loop = new NodeLoop(config, failureHandler);
-    io = IoThreads.createForClients(config.settings().cores(), config.readMemoryLimits().computePoolCores());
+    io =
+        IoThreads.createForClients(
+            config.settings().cores(), config.readMemoryLimits().computePoolCores());
     peerIo = io.createSibling("peer-io");
   }
 
@@ -301,7 +303,10 @@ public final class MeridelServer implements AutoCloseable {
     Settings settings = config.settings();
     return LogConfig.createDefault(
             config.cluster().computeClusterId(), config.server().id(), settings.logBudget().bytes())
-        .withCacheBytes(Math.min(computeCacheBytes(settings.cores()), config.readMemoryLimits().computeMaxCacheBytes()));
+        .withCacheBytes(
+            Math.min(
+                computeCacheBytes(settings.cores()),
+                config.readMemoryLimits().computeMaxCacheBytes()));
   }
 
   /**

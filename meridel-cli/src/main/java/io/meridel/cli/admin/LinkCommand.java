@@ -12,17 +12,22 @@ import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 /** {@code meridel link}. */
-@Command(name = "link", description = "Limit the share of a link between two sites that a merge takes.")
+@Command(
+    name = "link",
+    description = "Limit the share of a link between two sites that a merge takes.")
 public final class LinkCommand {
   @Spec private CommandSpec spec;
 
   @Command(
       name = "set-backlog-limit",
-      description = "Limit the backlog between two sites, in each direction. Live traffic is not limited.")
+      description =
+          "Limit the backlog between two sites, in each direction. Live traffic is not limited.")
   void setBacklogLimit(
       @Mixin ConnectionOptions connection,
-      @Parameters(index = "0", paramLabel = "SITE", description = "One end of the link.") String firstSite,
-      @Parameters(index = "1", paramLabel = "SITE", description = "The other end.") String secondSite,
+      @Parameters(index = "0", paramLabel = "SITE", description = "One end of the link.")
+          String firstSite,
+      @Parameters(index = "1", paramLabel = "SITE", description = "The other end.")
+          String secondSite,
       @Parameters(
               index = "2",
               paramLabel = "RATE",
@@ -33,7 +38,8 @@ public final class LinkCommand {
       client.runOperation(
           spec.commandLine(),
           "set-backlog-limit",
-          Map.of("firstSite", firstSite, "secondSite", secondSite, "bytesPerSecond", bytesPerSecond));
+          Map.of(
+              "firstSite", firstSite, "secondSite", secondSite, "bytesPerSecond", bytesPerSecond));
     }
   }
 
@@ -46,7 +52,8 @@ public final class LinkCommand {
       }
       long bytesPerSecond = Units.parseBandwidth(text);
       if (bytesPerSecond == 0) {
-        throw new TypeConversionException("'" + text + "' must be above 0, or none to remove the limit");
+        throw new TypeConversionException(
+            "'" + text + "' must be above 0, or none to remove the limit");
       }
       return bytesPerSecond;
     }

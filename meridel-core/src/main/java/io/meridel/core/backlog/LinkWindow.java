@@ -69,13 +69,16 @@ final class LinkWindow {
   }
 
   long computeRequestBytes() {
-    return Math.min(limit.computeMaxRequestBytes(), (long) computeWindowBytes()
-        / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS));
+    return Math.min(
+        limit.computeMaxRequestBytes(),
+        (long) computeWindowBytes()
+            / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS));
   }
 
   /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
   boolean isOpen() {
-    if (!limit.isOpen() || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
+    if (!limit.isOpen()
+        || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
     if (inFlightBytes < computeWindowBytes() && isRequestDue()) {

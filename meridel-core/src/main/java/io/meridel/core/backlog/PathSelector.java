@@ -232,7 +232,9 @@ final class PathSelector {
   /** A site peer has checked only the limit of the link from {@code admittedSite}. */
   private boolean exceedsOtherLimit(StreamState stream, HolderPath path, String admittedSite) {
     String site = findSite(path);
-    return !site.equals(admittedSite) && !isUrgent(stream, path.peer()) && limits.getLimit(site).isExceeded();
+    return !site.equals(admittedSite)
+        && !isUrgent(stream, path.peer())
+        && limits.getLimit(site).isExceeded();
   }
 
   private static boolean isPenalized(HolderPath path, PathStatistics statistics) {
@@ -255,7 +257,8 @@ final class PathSelector {
   }
 
   private LinkWindow getWindow(String site) {
-    return windowsBySite.computeIfAbsent(site, _ -> new LinkWindow(context, links, site, limits.getLimit(site)));
+    return windowsBySite.computeIfAbsent(
+        site, _ -> new LinkWindow(context, links, site, limits.getLimit(site)));
   }
 
   private String findSite(HolderPath path) {

@@ -116,7 +116,8 @@ record AdminWiring(
             announcer,
             parts.initialCatchUp::isPending,
             () -> parts.retained.getLatestState().getByteCount()),
-        new BacklogLimitSetting(parts.context, parts.links, config, parts.replicator.getBacklog().getLimits()),
+        new BacklogLimitSetting(
+            parts.context, parts.links, config, parts.replicator.getBacklog().getLimits()),
         durableSubscriptions,
         drain,
         risk,

@@ -177,7 +177,8 @@ public final class OperatorCommands {
     String secondSite = readText(request, "secondSite");
     JsonNode rate = request.path("bytesPerSecond");
     if (!rate.isIntegralNumber() || !rate.canConvertToLong() || rate.asLong() < 0) {
-      throw new IllegalArgumentException("bytesPerSecond " + rate + " must be an integer of at least 0");
+      throw new IllegalArgumentException(
+          "bytesPerSecond " + rate + " must be an integer of at least 0");
     }
     long bytesPerSecond = rate.asLong();
     String result =
@@ -187,11 +188,15 @@ public final class OperatorCommands {
                 secondSite,
                 bytesPerSecond == 0
                     ? "has no limit"
-                    : String.format(Locale.ROOT, "is limited to %,d bytes a second in each direction", bytesPerSecond));
+                    : String.format(
+                        Locale.ROOT,
+                        "is limited to %,d bytes a second in each direction",
+                        bytesPerSecond));
     return start(
         administration ->
             administration.startConfigChange(
-                administration.backlogLimits.createRequest(firstSite, secondSite, bytesPerSecond, result)));
+                administration.backlogLimits.createRequest(
+                    firstSite, secondSite, bytesPerSecond, result)));
   }
 
   private ByteSize readBudget(JsonNode request) {

@@ -54,7 +54,10 @@ public final class PeerTransport implements Network {
             // A small server has no spare core on which live batches could be copied in parallel.
             config.settings().cores() <= 2 ? Set.of(Lane.CONTROL, Lane.LIVE) : Set.of(Lane.CONTROL),
             new FrameEncoder(io.getAllocator(), SHARED_FRAME_BUFFER_BYTES),
-            new FramePool(io.getAllocator(), io.getGroup(), config.readMemoryLimits().computeIdleFrameBytes()),
+            new FramePool(
+                io.getAllocator(),
+                io.getGroup(),
+                config.readMemoryLimits().computeIdleFrameBytes()),
             new TrafficCounters(),
             new ThrottledLog("peer"),
             tls == null ? new RevokedKeys() : tls.getRevokedKeys(),

@@ -102,13 +102,12 @@ class BacklogLimitScenarioTest {
   }
 
   /** Runs the scenario, and returns the bytes a second from one site to another. */
-  private static double measureRate(Scenario scenario, int sourceSite, int targetSite, int seconds) {
+  private static double measureRate(
+      Scenario scenario, int sourceSite, int targetSite, int seconds) {
     SimulatedServer source = scenario.simulation.getSite(sourceSite).getFirst();
     SimulatedServer target = scenario.simulation.getSite(targetSite).getFirst();
     long startBytes = scenario.network.getTransmittedBytes(source, target);
     scenario.runFor(seconds * SECOND);
-    double rate = (double) (scenario.network.getTransmittedBytes(source, target) - startBytes) / seconds;
-    System.out.println("RATE " + rate);
-    return rate;
+    return (double) (scenario.network.getTransmittedBytes(source, target) - startBytes) / seconds;
   }
 }
