@@ -82,12 +82,12 @@ public final class Message {
 
   /** Returns the payload in an array that the caller may keep. */
   public byte[] getPayload() {
-    return payload != null ? payload : requireReader().copyPayload();
+    return payload != null ? payload : prefetchPayloads().copyPayload();
   }
 
   /** Returns the payload with no copy. A borrowed message's view is valid only in its callback. */
   public ByteBuffer getPayloadView() {
-    return payload != null ? ByteBuffer.wrap(payload) : requireReader().getPayloadView();
+    return payload != null ? ByteBuffer.wrap(payload) : prefetchPayloads().getPayloadView();
   }
 
   /** Returns the site at which the message was sequenced. */
@@ -138,7 +138,7 @@ public final class Message {
 
   /** Copies the content out of the receive buffer. */
   void copyContent() {
-    MessageReader source = requireReader();
+    MessageReader source = prefetchPayloads();
     subject = source.copySubject();
     headers = source.getHeaders();
     payload = source.copyPayload();
@@ -147,6 +147,12 @@ public final class Message {
 
   void detach() {
     reader = null;
+  }
+
+  private MessageReader prefetchPayloads() {
+    MessageReader source = requireReader();
+    source.prefetchPayloads();
+    return source;
   }
 
   private MessageReader requireReader() {

@@ -19,7 +19,7 @@ public final class SubscriptionOptions {
   boolean fromState;
   boolean withViews;
   String durableName = "";
-  int windowBytes = 16 << 20;
+  int windowBytes = 32 << 20;
   boolean borrowMessages;
   @Nullable Duration cursorTimeout;
 
@@ -98,7 +98,7 @@ public final class SubscriptionOptions {
     return this;
   }
 
-  /** Bounds the bytes that are received and not yet passed to the listener. Default 16 MiB. */
+  /** Bounds the bytes that are received and not yet passed to the listener. Default 32 MiB. */
   public SubscriptionOptions setWindowBytes(int bytes) {
     if (bytes < 1) {
       throw new IllegalArgumentException("windowBytes " + bytes + " must be positive");

@@ -96,7 +96,7 @@ public final class JavaCommands {
     // The server sizes its thread pools and buffers from the processor count.
     options.add("-XX:ActiveProcessorCount=" + cores);
     options.add("-Xmx" + heapMib + "m");
-    options.add("-XX:MaxDirectMemorySize=" + Math.max(512, 2 * heapMib) + "m");
+    options.add("-XX:MaxDirectMemorySize=" + Math.max(512, 3 * heapMib) + "m");
     if (cores < 4) {
       // G1's threads and tables cost more than they gain on so few cores.
       options.add("-XX:+UseSerialGC");

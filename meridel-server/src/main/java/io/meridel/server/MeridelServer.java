@@ -13,6 +13,7 @@ import io.meridel.server.config.Address;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.config.Settings;
+import io.meridel.server.disk.CacheSizer;
 import io.meridel.server.disk.FileDisk;
 import io.meridel.server.encode.PooledBatchEncoder;
 import io.meridel.server.http.HttpEndpoints;
@@ -53,9 +54,6 @@ import org.slf4j.LoggerFactory;
 /** One running server: the node, with its threads, files and listeners. */
 public final class MeridelServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger("server");
-  private static final long SMALL_CACHE_BYTES_PER_CORE = 32L << 20;
-  private static final long CACHE_BYTES_PER_CORE = 96L << 20;
-  private static final long MAX_CACHE_BYTES = 512L << 20;
 
   private final LocalConfig config;
   private final @Nullable Tls tls;
@@ -202,8 +200,7 @@ public final class MeridelServer implements AutoCloseable {
         new SocketLimiter(Math.min(HttpListener.MAX_CONNECTIONS, remainingFileCount / 4)),
         new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
     SecureRandom random = new SecureRandom();
-    SegmentedLog log = new SegmentedLog(createLogConfig(), disk, random);
-    resourceClosers.push(log::close);
+    SegmentedLog log = openLog(disk, random);
     loop.setAppendedBytesCounter(log::getAppendedPosition);
     loop.setCommitTimer(disk::measureCommitMicros);
     loop.executeControl(() -> MqttServer.initializeNode(loop.getNode()));
@@ -299,26 +296,22 @@ public final class MeridelServer implements AutoCloseable {
     return authenticator;
   }
 
-  private LogConfig createLogConfig() {
+  private SegmentedLog openLog(FileDisk disk, SecureRandom random) {
     Settings settings = config.settings();
-    return LogConfig.createDefault(
-            config.cluster().computeClusterId(), config.server().id(), settings.logBudget().bytes())
-        .withCacheBytes(
-            Math.min(
-                computeCacheBytes(settings.cores()),
-                config.readMemoryLimits().computeMaxCacheBytes()));
-  }
-
-  /**
-   * The cache must hold a burst: reading for a subscriber that lags beyond it takes CPU time, which
-   * adds to the lag (journal/live-speed.md). The maximum heap size stands for the host's memory.
-   */
-  private static long computeCacheBytes(int cores) {
-    return cores <= 2
-        ? cores * SMALL_CACHE_BYTES_PER_CORE
-        : Math.min(
-            cores * CACHE_BYTES_PER_CORE,
-            Math.min(MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    CacheSizer cacheSizer = new CacheSizer(config.readMemoryLimits());
+    LogConfig logConfig =
+        LogConfig.createDefault(
+            config.cluster().computeClusterId(),
+            config.server().id(),
+            settings.logBudget().bytes());
+    SegmentedLog log =
+        new SegmentedLog(logConfig.withCacheBytes(cacheSizer.getMinBytes()), disk, random);
+    resourceClosers.push(log::close);
+    loop.addCycleHook(
+        () ->
+            log.setRecentCacheBytes(
+                cacheSizer.computeCacheBytes(log.getAppendedMainBytes(), loop.getUptimeMicros())));
+    return log;
   }
 
   private void listenForClients(

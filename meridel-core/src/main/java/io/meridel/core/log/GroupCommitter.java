@@ -85,6 +85,10 @@ final class GroupCommitter {
     return durablePosition;
   }
 
+  long getAppendedMainBytes() {
+    return appendedMainBytes;
+  }
+
   long getUnsyncedBytes() {
     return appendedMainBytes - durableMainBytes;
   }

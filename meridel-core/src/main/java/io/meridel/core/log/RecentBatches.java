@@ -21,7 +21,7 @@ final class RecentBatches {
 
   private static final int HEADER_HEAP_BYTES = 512;
 
-  private final long maxBytes;
+  private long maxBytes;
 
   /** Payloads are outside the heap, and the headers of small batches can outweigh them. */
   private final long maxHeapBytes;
@@ -39,6 +39,11 @@ final class RecentBatches {
   RecentBatches(long maxBytes) {
     this.maxBytes = maxBytes;
     maxHeapBytes = maxBytes / 8;
+  }
+
+  /** Changes the bound on the bytes from the next eviction on, but not that on the heap. */
+  void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
   static int estimateHeapBytes(Batch batch) {

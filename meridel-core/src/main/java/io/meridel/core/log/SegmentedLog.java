@@ -163,6 +163,16 @@ public final class SegmentedLog implements Log {
     return committer.getDurablePosition();
   }
 
+  /** Returns the part of {@link #getAppendedPosition} that is not in bulk segments. */
+  public long getAppendedMainBytes() {
+    return committer.getAppendedMainBytes();
+  }
+
+  /** Resizes the cache of recent batches, which starts with {@link LogConfig#cacheBytes}. */
+  public void setRecentCacheBytes(long byteCount) {
+    recent.setMaxBytes(byteCount);
+  }
+
   @Override
   public long getUnsyncedBytes() {
     return committer.getUnsyncedBytes();

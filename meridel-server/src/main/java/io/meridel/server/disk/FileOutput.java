@@ -1,6 +1,5 @@
 package io.meridel.server.disk;
 
-import org.jspecify.annotations.Nullable;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskFullException;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link FileDisk}. */
 final class FileOutput implements Disk.Output {

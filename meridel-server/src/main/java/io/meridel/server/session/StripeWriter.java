@@ -26,7 +26,7 @@ final class StripeWriter {
 
   private static final long INTERVAL_NANOS = 20_000_000;
   private static final long EXCESS_BYTES_BEFORE_OFFER = 64 << 20;
-  private static final long MAX_UNWRITTEN_BYTES = 2 << 20;
+  private static final long MAX_UNWRITTEN_BYTES = 4 << 20;
 
   private final Consumer<ServerFrame> mainOutput;
   private final FrameEncoder encoder;
@@ -35,6 +35,7 @@ final class StripeWriter {
   private final List<Stripe> stripes = new CopyOnWriteArrayList<>();
   private long intervalIndex;
   private long intervalBytes;
+  private long previousIntervalBytes;
   private long excessBytes;
   private int rotationCount;
 
@@ -73,15 +74,20 @@ final class StripeWriter {
     mainOutput.accept(new ServerFrame.Striped(stripe.index));
   }
 
-  /** Returns whether the batch exceeds the main connection's share. */
+  /** Returns whether the batch is large, and the rate exceeds what the main connection carries. */
   private boolean recordBatch(int bytes, long nowNanos) {
     if (nowNanos / INTERVAL_NANOS != intervalIndex) {
+      previousIntervalBytes = nowNanos / INTERVAL_NANOS == intervalIndex + 1 ? intervalBytes : 0;
       intervalIndex = nowNanos / INTERVAL_NANOS;
       intervalBytes = 0;
     }
     intervalBytes += bytes;
-    if (intervalBytes <= MAIN_BYTES_PER_INTERVAL || bytes < MIN_STRIPED_BYTES) {
+    if (bytes < MIN_STRIPED_BYTES) {
       return false;
+    }
+    if (intervalBytes <= MAIN_BYTES_PER_INTERVAL) {
+      // The markers of striped batches would wait behind this one.
+      return previousIntervalBytes > MAIN_BYTES_PER_INTERVAL;
     }
     boolean offered = excessBytes >= EXCESS_BYTES_BEFORE_OFFER;
     excessBytes += bytes;

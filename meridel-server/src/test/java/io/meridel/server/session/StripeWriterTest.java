@@ -71,7 +71,7 @@ class StripeWriterTest {
             });
     writer.addStripe(0, stalled);
     sendBatches(50, 0);
-    assertThat(mainFrames).filteredOn(ServerFrame.Striped.class::isInstance).hasSize(2);
+    assertThat(mainFrames).filteredOn(ServerFrame.Striped.class::isInstance).hasSize(4);
     assertThat(quota.getUsed()).isPositive();
     stalled.finishAndReleaseAll();
     assertThat(quota.getUsed()).isZero();

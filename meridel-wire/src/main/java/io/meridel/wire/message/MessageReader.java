@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * the last {@link #advance} reached. Only those for headers and payloads cause decompression.
  */
 public final class MessageReader {
+  private static final int PREFETCH_BYTES = 64 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final MessageBlock block;
   private final ByteBuffer index;
   private @Nullable ByteBuffer payloads;
@@ -21,6 +24,10 @@ public final class MessageReader {
   private int headersOffset;
   private int headersLength;
   private int payloadLength;
+  private int prefetchedOffset;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchPayloads}. */
+  private int prefetchedSum;
 
   MessageReader(MessageBlock block) {
     this.block = block;
@@ -115,6 +122,24 @@ public final class MessageReader {
 
   public byte[] copyPayload() {
     return copyRange(getPayloads(), headersOffset + headersLength, payloadLength);
+  }
+
+  /**
+   * Loads the payloads from this message's on into the core's cache, for a caller that reads them
+   * in order. Another core wrote them, and the processor overlaps these loads, but not the cache
+   * misses of one message with those of the next (journal/bulk-live.md).
+   */
+  public void prefetchPayloads() {
+    if (getPayloadEnd() > prefetchedOffset) {
+      ByteBuffer bytes = getPayloads();
+      int endOffset = Math.min(bytes.limit(), headersOffset + PREFETCH_BYTES);
+      int sum = prefetchedSum;
+      for (int offset = headersOffset; offset < endOffset; offset += CACHE_LINE_BYTES) {
+        sum += bytes.get(offset);
+      }
+      prefetchedOffset = endOffset;
+      prefetchedSum = sum;
+    }
   }
 
   int getPayloadEnd() {
