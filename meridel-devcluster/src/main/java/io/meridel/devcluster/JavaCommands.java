@@ -109,7 +109,13 @@ public final class JavaCommands {
     }
     // As in bin/meridel; see journal/compiler-time.md.
     options.addAll(
-        List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=50", "-XX:InlineSmallCode=500"));
+        List.of(
+            "-XX:MaxInlineLevel=4",
+            "-XX:FreqInlineSize=50",
+            "-XX:InlineSmallCode=500",
+            "-XX:Tier4InvocationThreshold=1000",
+            "-XX:Tier4MinInvocationThreshold=200",
+            "-XX:Tier4CompileThreshold=3000"));
     if (serverCount > machineCores) {
       // Every server would compile the same methods with C2, on cores that the servers need.
       options.add("-XX:TieredStopAtLevel=1");

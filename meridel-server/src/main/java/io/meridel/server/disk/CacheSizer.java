@@ -1,6 +1,7 @@
 package io.meridel.server.disk;
 
 import io.meridel.server.config.MemoryLimits;
+
 /**
  * Sizes the cache of recent batches to one second of live traffic, within bounds. A subscriber that
  * a burst puts behind the cache needs reads, whose CPU time keeps it behind (journal/bulk-live.md).
@@ -26,9 +27,12 @@ public final class CacheSizer {
     long bytes =
         small
             ? limits.cores() * SMALL_SERVER_BYTES_PER_CORE
-            : Math.min(limits.cores() * BYTES_PER_CORE, Math.min(MAX_INITIAL_BYTES, limits.maxHeapBytes() / 4));
+            : Math.min(
+                limits.cores() * BYTES_PER_CORE,
+                Math.min(MAX_INITIAL_BYTES, limits.maxHeapBytes() / 4));
     minBytes = Math.min(bytes, limits.computeMaxCacheBytes());
-    maxBytes = small ? minBytes : Math.min(MAX_GROWTH_FACTOR * bytes, limits.computeMaxCacheBytes());
+    maxBytes =
+        small ? minBytes : Math.min(MAX_GROWTH_FACTOR * bytes, limits.computeMaxCacheBytes());
     cacheBytes = minBytes;
   }
 
@@ -43,9 +47,7 @@ public final class CacheSizer {
       long bytesPerSecond = (appendedBytes - sampledBytes) * 1_000_000 / elapsedMicros;
       cacheBytes =
           Math.clamp(
-              Math.max(bytesPerSecond, (long) (cacheBytes * DECAY_PER_SAMPLE)),
-              minBytes,
-              maxBytes);
+              Math.max(bytesPerSecond, (long) (cacheBytes * DECAY_PER_SAMPLE)), minBytes, maxBytes);
       sampledMicros = nowMicros;
       sampledBytes = appendedBytes;
     }

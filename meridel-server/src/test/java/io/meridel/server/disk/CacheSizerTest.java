@@ -1,8 +1,8 @@
 package io.meridel.server.disk;
 
-import io.meridel.server.config.MemoryLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.meridel.server.config.MemoryLimits;
 import org.junit.jupiter.api.Test;
 
 class CacheSizerTest {
