@@ -165,6 +165,11 @@ public final class Journal {
     return bytes == null ? decoded : JournalRecord.CODEC.decode(bytes);
   }
 
+  /** Like {@code Log.prefetchJournal}, but a recently appended record needs no disk. */
+  public boolean prefetchRecord(long index, Runnable callback) {
+    return findDecoded(index) == null && context.getLog().prefetchJournal(index, callback);
+  }
+
   private @Nullable JournalRecord findDecoded(long index) {
     CachedRecord cached = cache[(int) (index % CACHE_SIZE)];
     if (cached != null && cached.index() == index) {

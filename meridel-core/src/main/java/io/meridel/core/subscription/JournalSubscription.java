@@ -387,9 +387,7 @@ final class JournalSubscription implements Subscription {
   private boolean prefetchRecord(long recordIndex) {
     prefetching =
         prefetching
-            || context
-                .getLog()
-                .prefetchJournal(
+            || journal.prefetchRecord(
                     recordIndex,
                     () -> {
                       prefetching = false;
@@ -588,7 +586,8 @@ final class JournalSubscription implements Subscription {
   }
 
   private void show(ShownSet shownSet, DeliveredBatch batch, long shownViewId, long nextViewId) {
-    long coveredSequence = shownSet.getCoveredSequence(batch.stream());
+    boolean hasControlRecords = !batch.controlRecords().isEmpty();
+    long coveredSequence = hasControlRecords ? shownSet.getCoveredSequence(batch.stream()) : 0;
     for (ShownSet.Range range : shownSet.show(batch)) {
       events.add(
           new Messages(
@@ -599,6 +598,9 @@ final class JournalSubscription implements Subscription {
               shownViewId,
               nextViewId,
               journal.findExposureMillis(Math.max(index, roundEnd - 1))));
+    }
+    if (!hasControlRecords) {
+      return;
     }
     if (batch.isLoss()
         && streams.implies(startCursor, Frontier.of(batch.stream(), batch.firstSequence()))

@@ -17,6 +17,11 @@ final class DeliveryQueue {
   /** The window while the total is exhausted. */
   private static final long MIN_WINDOW_BYTES = 16 << 10;
 
+  /** A reader fills the window once in a cycle, in which a merge delivers up to 10 MiB. */
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
+
+  private static final int WINDOWS_PER_TOTAL = 8;
+
   private record Entry(Delivery delivery, boolean fromDisk) {}
 
   private final Queue<Entry> deliveries = new ConcurrentLinkedQueue<>();
@@ -175,6 +180,8 @@ final class DeliveryQueue {
   }
 
   private long getWindowBytes() {
-    return total.isExhausted() ? MIN_WINDOW_BYTES : WINDOW_BYTES;
+    return total.isExhausted()
+        ? MIN_WINDOW_BYTES
+        : Math.clamp(total.getLimit() / WINDOWS_PER_TOTAL, WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 }
