@@ -388,11 +388,11 @@ final class JournalSubscription implements Subscription {
     prefetching =
         prefetching
             || journal.prefetchRecord(
-                    recordIndex,
-                    () -> {
-                      prefetching = false;
-                      context.getListener().onDelivered();
-                    });
+                recordIndex,
+                () -> {
+                  prefetching = false;
+                  context.getListener().onDelivered();
+                });
     return prefetching;
   }
 

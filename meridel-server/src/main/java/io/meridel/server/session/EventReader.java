@@ -25,7 +25,9 @@ final class EventReader {
   /** The size of a full batch, unless that has one larger message. */
   static final int MAX_READ_BYTES = 512 << 10;
 
-  /** Several times the batches that a cycle delivers, so that a reader recovers from a late sync. */
+  /**
+   * Several times the batches that a cycle delivers, so that a reader recovers from a late sync.
+   */
   private static final int MAX_EVENTS_PER_POLL = 1024;
 
   private final Subscription subscription;

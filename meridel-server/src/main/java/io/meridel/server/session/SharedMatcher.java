@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -120,6 +121,10 @@ final class SharedMatcher {
   private final List<Member> subjectMembers = new ArrayList<>();
   private final Consumer<Member> subjectMemberCollector = subjectMembers::add;
   private final AtomicLong processedCount = new AtomicLong();
+
+  /** The members whose markers are still queued. A pause holds them up too. */
+  private final AtomicInteger joiningCount = new AtomicInteger();
+
   private final Set<DeliveryQueue> deferredQueues = new HashSet<>();
 
   /** In the reader's order. It is empty between drains, and whenever a feed gets {@code cursor}. */
@@ -187,8 +192,14 @@ final class SharedMatcher {
     return new Delivery.Opened(Frontier.EMPTY);
   }
 
-  /** A command for {@link #createMarker}. */
-  void addMember(Member member) {
+  /** Returns the {@link #createMarker marker} from which on {@code member} gets its matches. */
+  Delivery createJoinMarker(Member member) {
+    joiningCount.incrementAndGet();
+    return createMarker(() -> addMember(member));
+  }
+
+  private void addMember(Member member) {
+    joiningCount.decrementAndGet();
     members.add(member);
     // Set before the filters are read, so that no change is missed.
     member.feed.changeListener =
@@ -270,7 +281,7 @@ final class SharedMatcher {
     paused = outputBytes > (paused ? maxOutputBytes / 2 : maxOutputBytes);
     if (paused
         && System.nanoTime() - pausedNanos > MAX_PAUSE_NANOS
-        && membersWithOutput.size() < members.size()) {
+        && membersWithOutput.size() < members.size() + joiningCount.get()) {
       List.copyOf(membersWithOutput).forEach(member -> evictMember(member, cursor));
       paused = false;
     }

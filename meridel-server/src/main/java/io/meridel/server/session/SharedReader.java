@@ -141,7 +141,7 @@ final class SharedReader implements EventReader.Selector {
     membersByCoveredEnd
         .computeIfAbsent(position.coveredEndIndex(), _ -> new ArrayList<>())
         .add(member);
-    events.addMarker(matcher.createMarker(() -> matcher.addMember(member)));
+    events.addMarker(matcher.createJoinMarker(member));
   }
 
   void removeFeed(Feed feed) {
