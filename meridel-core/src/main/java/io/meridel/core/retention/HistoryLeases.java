@@ -8,6 +8,7 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.subscription.CursorLocator;
+import io.meridel.core.subscription.HistoryReaders;
 import io.meridel.wire.peer.RetentionFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

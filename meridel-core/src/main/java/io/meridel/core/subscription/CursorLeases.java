@@ -1,6 +1,5 @@
 package io.meridel.core.subscription;
 
-import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.runtime.Context;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;

@@ -9,7 +9,6 @@ import io.meridel.core.journal.JournalRecord;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.query.QueryRounds;
-import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamTable;

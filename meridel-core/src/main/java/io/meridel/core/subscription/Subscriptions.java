@@ -6,7 +6,6 @@ import io.meridel.core.Subscription;
 import io.meridel.core.journal.Journal;
 import io.meridel.core.link.Links;
 import io.meridel.core.query.QueryRounds;
-import io.meridel.core.retention.HistoryReaders;
 import io.meridel.core.roster.Roster;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.SyncDelay;

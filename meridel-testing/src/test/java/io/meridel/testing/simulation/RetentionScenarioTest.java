@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.Rule;
 import io.meridel.core.Subscription;
-import io.meridel.core.retention.HistoryReaders;
+import io.meridel.core.subscription.HistoryReaders;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;

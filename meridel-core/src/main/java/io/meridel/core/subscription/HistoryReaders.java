@@ -1,4 +1,4 @@
-package io.meridel.core.retention;
+package io.meridel.core.subscription;
 
 import io.meridel.core.runtime.Context;
 
