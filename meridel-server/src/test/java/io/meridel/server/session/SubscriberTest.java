@@ -82,11 +82,15 @@ class SubscriberTest {
   @Test
   void subscribersThatJoinDuringTrafficMissNothing() throws IOException {
     List<RawClient> clients = new ArrayList<>();
+    // Each call waits for a cycle, of up to 12 ms on a busy host, and clients time out after 30 s.
+    Runnable producer =
+        () ->
+            IntStream.range(0, 750).forEach(_ -> server.deliver(List.of(), new byte[1], "a", "b"));
     CompletableFuture<Void> traffic =
-        CompletableFuture.runAsync(
-            () ->
-                IntStream.range(0, 3000)
-                    .forEach(_ -> server.deliver(List.of(), new byte[1], "a", "b")));
+        CompletableFuture.allOf(
+            IntStream.range(0, 4)
+                .mapToObj(_ -> CompletableFuture.runAsync(producer, Thread.ofPlatform()::start))
+                .toArray(CompletableFuture[]::new));
     for (int count = 0; count < 20; count++) {
       clients.add(subscribe(0, UNLIMITED_CREDIT, "b"));
     }
