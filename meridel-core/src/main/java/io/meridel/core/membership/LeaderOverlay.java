@@ -9,6 +9,7 @@ import io.meridel.core.progress.ProgressReplica;
 import io.meridel.core.progress.ProgressTable;
 import io.meridel.core.progress.ReplicationLagProbe;
 import io.meridel.core.runtime.Context;
+import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Announcement;
@@ -56,6 +57,11 @@ public final class LeaderOverlay {
     final Map<Class<?>, MembershipFrame.Flood> floods = new LinkedHashMap<>();
     long updatedAt;
     long progressAt;
+
+    /** When a report first failed to apply since the last one that did, or 0. */
+    long gapFoundAt;
+
+    long nextRequestAt;
   }
 
   private record Adjacency(Peer leader, long epoch, long since, ReplicationLagProbe probe) {}
@@ -287,7 +293,12 @@ public final class LeaderOverlay {
     boolean connectedBefore = getConnectedGroups().contains(leader.getState().group());
 
     for (long group : connectedBefore ? Set.of(ownGroup) : getConnectedGroups()) {
-      sendFullState(leader, group);
+      MembershipFrame.Flood progress = findFlood(group, Announcement.Progress.class);
+      if (group == ownGroup) {
+        sendFullState(leader, group);
+      } else if (progress != null) {
+        leader.send(omitRows(progress));
+      }
       MembershipFrame.Flood topology = findFlood(group, Announcement.Topology.class);
       if (topology != null) {
         leader.send(topology);
@@ -318,7 +329,7 @@ public final class LeaderOverlay {
     if (sender != null
         && flood.announcement() instanceof Announcement.Progress progress
         && !record.replica.apply(progress.delta())) {
-      sender.send(new MembershipFrame.FullStateRequest(flood.group()));
+      requestFullState(sender, flood.group(), record);
       return;
     }
     record.floods.put(flood.announcement().getClass(), flood);
@@ -327,6 +338,7 @@ public final class LeaderOverlay {
       invalidateComponents();
     } else if (flood.announcement() instanceof Announcement.Progress) {
       record.progressAt = context.getNow();
+      record.gapFoundAt = 0;
     }
     // The neighbours of the origin and of the sender have it already, so a full mesh relays
     // nothing.
@@ -337,13 +349,50 @@ public final class LeaderOverlay {
         listLinks(group).forEach(link -> informed.add(link.group()));
       }
     }
+    MembershipFrame.Flood sent = sender != null && isFullState(flood) ? omitRows(flood) : flood;
     adjacent.forEach(
         (group, adjacency) -> {
           if (!informed.contains(group)) {
-            adjacency.leader().send(flood);
+            adjacency.leader().send(sent);
           }
         });
     listeners.forEach(listener -> listener.onAnnouncement(flood));
+  }
+
+  private static boolean isFullState(MembershipFrame.Flood flood) {
+    return flood.announcement() instanceof Announcement.Progress progress
+        && progress.delta().baseVersion() == ProgressDelta.FULL_STATE;
+  }
+
+  /**
+   * Keeps only the version of another group's progress. While links come up, many leaders relay it,
+   * and a receiver that lacks the rows asks one of them.
+   */
+  private static MembershipFrame.Flood omitRows(MembershipFrame.Flood flood) {
+    Announcement.Progress progress = (Announcement.Progress) flood.announcement();
+    long tableVersion = progress.delta().version();
+    return new MembershipFrame.Flood(
+        flood.group(),
+        flood.version(),
+        new Announcement.Progress(
+            progress.load(), new ProgressDelta(tableVersion, tableVersion, List.of())));
+  }
+
+  /** Every report fails until the answer arrives, so the interval between requests doubles. */
+  private void requestFullState(Peer sender, long group, GroupRecord record) {
+    if (record.gapFoundAt == 0) {
+      record.gapFoundAt = context.getNow();
+    } else if (context.getNow() < record.nextRequestAt) {
+      return;
+    }
+    record.nextRequestAt =
+        context.getNow()
+            + sender.getRoundTrip()
+            + Math.clamp(
+                context.getAge(record.gapFoundAt),
+                Timing.RETRY_INTERVAL_MICROS,
+                REFRESH_INTERVAL_MICROS);
+    sender.send(new MembershipFrame.FullStateRequest(group));
   }
 
   private List<Announcement.GroupLink> listLinks(long group) {
