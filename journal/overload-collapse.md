@@ -1,0 +1,62 @@
+# A collapse that outlived its cause
+
+## Problem
+
+On [92 noisy machines](range-fetch-on-machines.md) at 150,000 msg/s, a merge or 20 s of flapping links left most servers in views of their own. After an unpaced
+merge they held up to 3,700 streams, ran 2 cycles a second, and did not recover at 5,000 msg/s. The samples, profiles and code show this loop:
+
+1. Servers lag, and their clients move or time out. Every follower that was catching up sent its clients to the few servers that were not.
+2. A client almost always has a message for which its last server gave no frontier. The next server then asked **all members of its view**, and had to deliver all
+   answers of the site within 3 s. It never asked a previous server outside its view, which is where a lagging one is.
+3. So it wrote a site barrier, which is a stream, and the messages behind each barrier need a further one. That is also why `previous_site` held messages with no failure.
+4. Streams cost each server time, so more servers lagged and led groups. Each new link between leaders carried the full tables of all groups, and every
+   receiver relayed them to all leaders whose topology it did not know yet. Cycles then outlasted the links' timeout, which made more leaders.
+
+## Changes
+
+| Change | Effect by itself |
+|---|---|
+| The next server repeats the client's query to the previous one, and joins the answer into the token. Others are asked only while that cannot answer. | `SlowFailoverScenarioTest`: 20 clients cause queries to 1 server in place of 7, and no side stream in place of one at a lagging server. |
+| Clients leave a lagging server only while most of its site peers are healthy, and never move to an ejected one | Not measured apart |
+| A leader relays only the version of another group's full table. A receiver asks for the rows, at doubling intervals. | See below |
+| In a merge, admission tolerates twice the delay for load that is not excess. Backlog still follows the whole delay. | Not measured apart. Before, it halved the live rate for 12 to 28 s, at a busy lag of 500 to 1,600 ms and a median lag of at most 340. |
+| A leader that is an ejected outlier hands over at once, and not only at a lag of 1 s | Not measured apart. On the machines, a leader with a mean wait of 179 ms had taken its two healthy followers out of the view. |
+| Only a producer with a duplicate searches for first copies. Before, any duplicate in the cluster made every run search. | Not measured; the search had 9% of the protocol thread in a merge. |
+
+With all but the third (6e1c3744), the next run on 92 machines merged at the unchanged load, with no `previous_site` hold. Its hosts were quieter, and other commits differ too.
+
+The answer of the previous server needs no wait at the check: it is what that server would have told the client. The run then waits for it like for any
+predecessor, without a limit while it is late, and in a shared side stream if it is unreachable.
+We had planned that a client drains before a voluntary move. The query also covers a timeout, and needs no change to clients, so that was not built.
+
+## Tables between leaders
+
+32 simulated servers with 300 held streams reconnect after each has been alone. A visit costs 1 µs and a kibibyte 1 ms, which stands for thousands of streams. One seed:
+
+| Version | Rows flooded in 6 s | Longest cycle | One view after |
+|---|---|---|---|
+| Before | 4,042,710 | 2.4 s | over 8 s |
+| A new link carries only the own table, and requests back off | 2,624,162 | 1.7 s | 6 s |
+| Relays also omit the rows (chosen) | 364,768 | 0.4 s | 3 s |
+
+Each table once for each leader is 298,000 rows. `ManyStreamsScenarioTest` is a smaller case: 87,590 rows against 518,308.
+
+## Views with no fault
+
+In a run on the machines, about 60% of the views only added or removed servers whose hosts were starved. Such a server misses the 220 ms in which it must answer
+a flush, or pauses for longer than the links' timeout. It is left out, and its return starts the next round.
+
+We tried to keep an outlier out of a view until that is 5 s old (630214da). With 38 simulated servers that pause at random for up to 55% of the time, the
+views fell from about 0.9 to about 0.5 a second in two seeds. But three to five more servers stayed outside, although they kept up, and a server outside the view gets its streams as
+backlog. That was rejected. A view costs little unless it drops healthy servers, which the earlier handover addresses.
+
+## Wrong guesses
+
+- The messages of three starved hosts were 20 to 60 s late, and we suspected that admission kept their clients there. Those servers admitted almost nothing
+  within seconds of their ejection, so the clients had left. The apps share the starved host; the cause was not traced further.
+
+## Open
+
+- Starved hosts still cause a view every few seconds.
+- A leader recomputes all rows when a member or group changes its state, which takes time in proportion to streams times groups.
+- A previous server that cannot answer still costs a round, and after 3 s a barrier at each server that takes its clients.
