@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} depends on one remaining link (last_path)."
+      - alert: MeridelLinkStalled
+        expr: meridel_warning{code="link_stalled"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A link of {{ $labels.instance }} connects but carries no data (link_stalled)."
       - alert: MeridelPartialView
         expr: count(meridel_view_servers < meridel_roster_servers)
         for: 5m

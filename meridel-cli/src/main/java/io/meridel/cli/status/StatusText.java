@@ -72,7 +72,7 @@ final class StatusText {
                 .valueStream()
                 .map(warning -> List.of(getText(warning, "code"), getText(warning, "text"))))
         + formatTable(
-            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP", "BACKLOG THERE"),
+            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP", "BACKLOG THERE", "OWED", "MERGE", "LIMIT"),
             status
                 .path("sites")
                 .valueStream()
@@ -148,16 +148,22 @@ final class StatusText {
         getText(site, "site"),
         formatPath(site),
         formatCount(site, "backlogCount"),
-        site.path("reachable").asBoolean() ? formatCatchUp(site) : "unknown",
+        formatCatchUp(site),
         neighbors
             .valueStream()
             .filter(neighbor -> neighbor.path("site").equals(site.path("site")))
             .max(Comparator.comparingLong(neighbor -> neighbor.path("backlogCount").asLong()))
             .map(neighbor -> formatCount(neighbor, "backlogCount") + ", " + formatCatchUp(neighbor))
-            .orElse("unknown"));
+            .orElse("unknown"),
+        site.path("owedBytes").isNumber() ? formatBytes(site, "owedBytes") : "unknown",
+        site.path("mergeSeconds").isNumber() ? formatSeconds(site.path("mergeSeconds")) : "unknown",
+        site.path("backlogLimitBytesPerSecond").isNumber() ? formatBytes(site, "backlogLimitBytesPerSecond") + "/s" : "none");
   }
 
   private static String formatPath(JsonNode site) {
+    if (site.path("stalled").asBoolean()) {
+      return "connects, no data";
+    }
     if (!site.path("reachable").asBoolean()) {
       return (site.path("unreachableSinceStart").asBoolean() ? "no, for at least " : "no, for ")
           + formatSeconds(site.path("unreachableSeconds"));

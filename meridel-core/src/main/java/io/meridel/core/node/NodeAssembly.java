@@ -52,6 +52,7 @@ import io.meridel.core.session.ClientSessions;
 import io.meridel.core.stability.StableFrontier;
 import io.meridel.core.status.BacklogReporter;
 import io.meridel.core.status.LogReporter;
+import io.meridel.core.status.MergeForecast;
 import io.meridel.core.status.NeighborReports;
 import io.meridel.core.status.StatusReporter;
 import io.meridel.core.stream.MessageCounts;
@@ -295,7 +296,8 @@ public final class NodeAssembly implements ReplicatedState {
             deliverer,
             replicator,
             control.exchange,
-            new NeighborReports(context, links)),
+            new NeighborReports(context, links),
+            new MergeForecast(context, links, streams, view, journal, replicator.getBacklog().getLimits(), ledger::getDeliveredBatchBytes, control.exchange::isReachable)),
         new LogReporter(
             context.getLog(),
             budget,

@@ -40,6 +40,7 @@ import io.meridel.wire.peer.RetentionFrame;
 import io.meridel.wire.peer.RoutedFrame;
 import io.meridel.wire.peer.SequencingFrame;
 import io.meridel.wire.peer.ServerState;
+import io.meridel.wire.peer.DeliveryReport;
 import io.meridel.wire.peer.StatusReport;
 import io.meridel.wire.peer.SubscriptionFrame;
 import java.util.List;
@@ -249,6 +250,7 @@ public final class ProtocolNode implements Node {
                   withdrawal.stream(), withdrawal.firstSequence(), withdrawal.lastSequence()),
               withdrawal.acknowledged());
       case RetainedFrame retained -> parts.retained.onFrame(peer, retained);
+      case DeliveryReport report -> statusReporter.onReport(peer, report);
       case StatusReport report -> statusReporter.onReport(peer, report);
       case RetentionFrame lease -> parts.leases.onFrame(peer, lease);
       case RepairFrame.RangeRequest request ->

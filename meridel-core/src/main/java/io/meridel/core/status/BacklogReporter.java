@@ -16,6 +16,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.peer.DeliveryReport;
 import io.meridel.wire.peer.StatusReport;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -64,6 +65,8 @@ public final class BacklogReporter {
   private final Replicator replicator;
   private final ProgressExchange exchange;
   private final NeighborReports neighbors;
+  private final MergeForecast forecast;
+  private final StalledLinks stalledLinks;
   private final long startedAt;
   private final Map<String, Long> lastReachableTimes = new HashMap<>();
   private final Map<String, Trend> backlogTrends = new HashMap<>();
@@ -84,7 +87,10 @@ public final class BacklogReporter {
       Deliverer deliverer,
       Replicator replicator,
       ProgressExchange exchange,
-      NeighborReports neighbors) {
+      NeighborReports neighbors,
+      MergeForecast forecast) {
+    this.forecast = forecast;
+    this.stalledLinks = new StalledLinks(streams, replicator);
     this.neighbors = neighbors;
     this.startedAt = context.getNow();
     this.context = context;
@@ -97,6 +103,7 @@ public final class BacklogReporter {
   }
 
   void tick() {
+    forecast.tick();
     long elapsed = context.getAge(sampledAt);
     if (elapsed >= Timing.REFRESH_INTERVAL_MICROS) {
       sampledAt = context.getNow();
@@ -121,6 +128,7 @@ public final class BacklogReporter {
       totalTrend.sample(backlogCount, seconds);
       neighbors.sendReports(backlogCount, totalTrend.predictSeconds(backlogCount));
       sampleStalls();
+      stalledLinks.sampleStreams();
     }
   }
 
@@ -139,6 +147,10 @@ public final class BacklogReporter {
 
   void onReport(Peer peer, StatusReport report) {
     neighbors.onReport(peer, report);
+  }
+
+  void onReport(Peer peer, DeliveryReport report) {
+    forecast.onReport(peer, report);
   }
 
   List<NodeStatus.NeighborStatus> listNeighbors() {
@@ -177,6 +189,7 @@ public final class BacklogReporter {
                     && entry.getKey().getReceived() == entry.getValue().received())
         .map(Map.Entry::getKey)
         .filter(stream -> replicator.isOffered(stream) || replicator.isReleased(stream))
+        .filter(stream -> !isLinkStalled(stream.getSite()))
         .map(
             stream ->
                 createHeldStatus(
@@ -186,11 +199,17 @@ public final class BacklogReporter {
                     List.of()));
   }
 
+  private boolean isLinkStalled(String site) {
+    return !site.equals(context.getSelf().site()) && stalledLinks.isStalled(site);
+  }
+
   private NodeStatus.SiteStatus describeSite(String site) {
     long backlog = countBacklog(site);
     boolean reachable = exchange.isReachable(site);
     boolean direct = neighbors.isLinked(site);
     long reachableAt = lastReachableTimes.getOrDefault(site, startedAt);
+    MergeForecast.Estimate estimate = forecast.getEstimate(site);
+    long limit = replicator.getBacklog().getLimits().getBytesPerSecond(site);
     return new NodeStatus.SiteStatus(
         site,
         reachable,
@@ -199,9 +218,13 @@ public final class BacklogReporter {
         reachable ? null : (double) context.getAge(reachableAt) / SECOND,
         !reachable && !lastReachableTimes.containsKey(site),
         backlog,
-        backlogTrends
+        reachable ? backlogTrends
             .getOrDefault(site, new Trend())
-            .predictSeconds(behindSites.contains(site) ? backlog : 0));
+            .predictSeconds(behindSites.contains(site) ? backlog : 0) : null,
+        isLinkStalled(site),
+        estimate.owedBytes(),
+        estimate.mergeSeconds(),
+        limit == 0 ? null : limit);
   }
 
   private long countBacklog(String site) {

@@ -15,6 +15,7 @@ import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.peer.DeliveryReport;
 import io.meridel.wire.peer.StatusReport;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +73,10 @@ public final class StatusReporter {
   }
 
   public void onReport(Peer peer, StatusReport report) {
+    backlog.onReport(peer, report);
+  }
+
+  public void onReport(Peer peer, DeliveryReport report) {
     backlog.onReport(peer, report);
   }
 

@@ -136,6 +136,11 @@ final class Warnings {
     if (!unreachableSites.isEmpty()) {
       addWarning("site_unreachable", "No path to " + String.join(", ", unreachableSites) + ".");
     }
+    List<String> stalledSites =
+        node.sites().stream().filter(SiteStatus::stalled).map(SiteStatus::site).toList();
+    if (!stalledSites.isEmpty()) {
+      addCritical("link_stalled", "The link to " + String.join(", ", stalledSites) + " connects but carries no data.");
+    }
     List<SiteStatus> linkedSites =
         node.sites().stream()
             .filter(site -> site.direct() && !site.site().equals(node.site()))

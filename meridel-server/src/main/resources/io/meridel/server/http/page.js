@@ -5,7 +5,8 @@ import {createElement, createShape, createTable, fetchResource, updateContent} f
 
 /**
  * @typedef {{site: string, reachable: boolean, direct: boolean, relays: string[],
- *   unreachableSeconds: ?number, unreachableSinceStart: boolean, backlogCount: number, catchUpSeconds: ?number}} Site
+ *   unreachableSeconds: ?number, unreachableSinceStart: boolean, backlogCount: number, catchUpSeconds: ?number,
+ *   stalled: boolean, owedBytes: ?number, mergeSeconds: ?number}} Site
  * @typedef {{id: string, site: string, deliveryP99Millis: ?number, backlogCount: number,
  *   catchUpSeconds: ?number}} Neighbor
  * @typedef {{client: string, durableName: string, filters: string[], lagMillis: number,
@@ -136,7 +137,7 @@ function computeSiteRows(status) {
     const servers = status.roster.filter((server) => server.site === site.site);
     const memberCount = servers.filter((server) => members.has(server.name)).length;
     /** @type {State} */
-    const state = !site.reachable ? 'error' : memberCount > 0 ? 'ok' : 'warning';
+    const state = !site.reachable || site.stalled ? 'error' : memberCount > 0 ? 'ok' : 'warning';
     return {...site, state, memberCount, serverCount: servers.length};
   });
   return rows.sort((first, second) => first.site.localeCompare(second.site, 'en', {numeric: true}));
@@ -210,6 +211,7 @@ function renderSites(status, previous, sites) {
   /** @type {(site: Site) => string} */
   const formatPath = (site) => {
     if (site.site === status.site) return 'local';
+    if (site.stalled) return 'connects, no data';
     if (!site.reachable) {
       const seconds = site.unreachableSeconds ?? 0;
       return site.unreachableSinceStart
@@ -228,7 +230,10 @@ function renderSites(status, previous, sites) {
   const formatRemoteBacklog = (site) => {
     const [furthest] = status.neighbors.filter((neighbor) => neighbor.site === site.site)
       .sort((first, second) => second.backlogCount - first.backlogCount);
-    return furthest === undefined ? 'unknown' : formatBacklog(furthest);
+    if (furthest !== undefined) return formatBacklog(furthest);
+    if (site.owedBytes === null) return 'unknown';
+    if (site.owedBytes === 0) return 'level';
+    return `${formatBytes(site.owedBytes)} · ${site.mergeSeconds === null ? 'time unknown' : formatDuration(site.mergeSeconds)}`;
   };
   updateContent('sites', createTable(
     ['Site', 'Path', 'In view', 'Backlog here', 'Backlog there', 'Received', 'Sent'],

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.meridel.core.NodeStatus;
+import io.meridel.wire.peer.RangeFrame;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -97,6 +99,67 @@ class StatusScenarioTest {
         });
     scenario.runFor(2 * SECOND);
     assertThat(findNeighbor(ahead, "site2").backlogCount()).isZero();
+  }
+
+  @Test
+  void splitShowsTheOwedBytesAndTheMergeTimeOnceAMergeIsMeasured() {
+    Settings settings = Settings.createUniform(2, 2);
+    settings.bytesPerSecond = 500_000;
+    Scenario scenario = new Scenario(settings);
+    SimulatedServer sender = scenario.getServer("site1-2");
+    SimulatedServer receiver = scenario.getServer("site2-1");
+    for (int splitIndex = 0; splitIndex < 2; splitIndex++) {
+      Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+      SimulatedClient client = scenario.startTraffic(sender, 50, 10, 2000);
+      scenario.runFor(6 * SECOND);
+      scenario.stopTraffic();
+      scenario.runFor(40 * SECOND);
+
+      NodeStatus.SiteStatus site = findSite(sender, "site2");
+      long payloadBytes = 2000L * client.getMessages().size();
+      assertThat(site.owedBytes()).isBetween(payloadBytes, payloadBytes * 11 / 10);
+      assertThat(site.catchUpSeconds()).isNull();
+      assertThat(site.stalled()).isFalse();
+      assertThat(findSite(receiver, "site1").owedBytes()).isLessThan(10_000);
+
+      heal.run();
+      long healedMicros = scenario.simulation.getNowMicros();
+      scenario.runFor(7 * SECOND);
+      assertThat(findSite(sender, "site2").owedBytes()).isBetween(payloadBytes / 3, payloadBytes * 3 / 4);
+      scenario.waitForDelivery(client.getMessages().getLast(), List.of(receiver), 20 * SECOND);
+      double mergeSeconds = (double) (scenario.simulation.getNowMicros() - healedMicros) / SECOND;
+      if (splitIndex == 0) {
+        assertThat(site.mergeSeconds()).isNull();
+      } else {
+        assertThat(site.mergeSeconds()).isCloseTo(mergeSeconds, within(0.25 * mergeSeconds));
+      }
+      scenario.runFor(5 * SECOND);
+      assertThat(findSite(sender, "site2").owedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void linkThatPassesPingsAndDropsBatchesIsStalled() {
+    Scenario scenario = new Scenario(2, 2);
+    List<SimulatedServer> receivers = scenario.simulation.getSite(2);
+    scenario.startTraffic(scenario.getServer("site1-1"), 20, 1, 2000);
+    scenario.runFor(2 * SECOND);
+
+    Runnable repair =
+        scenario.network.dropFrames(
+            (server, frame) ->
+                receivers.contains(server)
+                    && (frame instanceof ReplicationFrame.Transfer || frame instanceof RangeFrame.Answer));
+    scenario.runFor(20 * SECOND);
+
+    for (SimulatedServer receiver : receivers) {
+      assertThat(findSite(receiver, "site1").stalled()).isTrue();
+      assertThat(receiver.getStatus().held()).noneMatch(held -> held.reason().equals("missing"));
+    }
+    assertThat(findSite(scenario.getServer("site1-1"), "site2").stalled()).isFalse();
+    repair.run();
+    scenario.runFor(10 * SECOND);
+    assertThat(receivers).noneMatch(receiver -> findSite(receiver, "site1").stalled());
   }
 
   @Test

@@ -17,7 +17,7 @@ public sealed interface PeerFrame
         RetentionFrame,
         RoutedFrame,
         SequencingFrame,
-        StatusReport,
+        DeliveryReport, StatusReport,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);
 
