@@ -200,21 +200,21 @@ public final class ProgressExchange {
         if (source.getValue() > SLOW_SOURCE_LAG_MICROS) {
           slowSources.add(
               new LoadReport.SlowSource(
-                  Ids.hashName(source.getKey()), computeLags(source.getValue(), lagMicros)));
+                  Ids.hashName(source.getKey()), computeLags(source.getValue(), lagMicros, lagMeter.getStandingLagMicros(source.getKey()))));
         } else {
           otherLagMicros = Math.max(otherLagMicros, source.getValue());
         }
       }
     }
     return new LoadReport(
-        computeLags(otherLagMicros, lagMicros),
+        computeLags(otherLagMicros, lagMicros, 0),
         slowSources,
         toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
         context.getLoad().getOwnProducerRate(),
         context.getLoad().getGrantBasis());
   }
 
-  private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros) {
+  private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros, long standingLagMicros) {
     LoadSignals load = context.getLoad();
     boolean ejected = links.getState(context.getSelfId()).ejected();
     long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros, maxLagMicros);
@@ -222,7 +222,8 @@ public final class ProgressExchange {
         toCoarseMillis(lagMicros),
         toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),
         0,
-        toCoarseMillis(queueLagMicros));
+        toCoarseMillis(queueLagMicros),
+        toCoarseMillis(standingLagMicros - load.computeOwnDelayMicros()));
   }
 
   private void sendReports(long lagMicros) {

@@ -8,6 +8,9 @@ public final class LoadSignals {
   /** A delivery takes about this many cycles, each of which may wait in the queue. */
   public static final int CYCLES_PER_DELIVERY = 8;
 
+  /** The batch and its delivery record each wait for a running sync, and then for their own. */
+  private static final int SYNCS_PER_DELIVERY = 4;
+
   /** With these, no single pause of under 400 ms raises the mean wait to 30 ms. */
   private static final long MEAN_WAIT_TIME_CONSTANT_MICROS = 3 * Context.SECOND;
 
@@ -132,6 +135,11 @@ public final class LoadSignals {
     return Math.max(
         Math.min(lagMicros, CYCLES_PER_DELIVERY * getRecentQueueDelayMicros()),
         Math.min(maxLagMicros, CYCLES_PER_DELIVERY * queueDelayMicros));
+  }
+
+  /** Returns the most lag that this server's recent queue and sync delays can explain. */
+  public long computeOwnDelayMicros() {
+    return CYCLES_PER_DELIVERY * getRecentQueueDelayMicros() + SYNCS_PER_DELIVERY * getRecentSyncMicros();
   }
 
   /**

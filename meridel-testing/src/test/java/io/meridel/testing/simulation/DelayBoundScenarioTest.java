@@ -104,7 +104,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "time-4", message = "P6: site2-1 got \\d+ of \\d+ messages after 1000 ms")
   void fullLinkBetweenTwoSitesThrottlesTheBulkPublisher() {
     Scenario scenario = new Scenario(2, 2);
     SimulatedServer server = scenario.getServer("site1-1");

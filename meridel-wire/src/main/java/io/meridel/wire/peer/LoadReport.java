@@ -19,7 +19,7 @@ public record LoadReport(
     int producerRate,
     GrantBasis grantBasis) {
   public static final LoadReport IDLE =
-      new LoadReport(new Lags(0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER);
+      new LoadReport(new Lags(0, 0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER);
 
   /**
    * The delays of the live messages from a set of sites.
@@ -30,8 +30,10 @@ public record LoadReport(
    * @param siteLagMillis of a site only, the busy lag that delays half of it
    * @param queueLagMillis the delivery lag that a busy CPU explains. A site has that of its highest
    *     tenth, and a view the one that just under half of its sites reach, and at least one.
+   * @param linkLagMillis the lag of a standing queue that neither the CPU nor the disk explains. A
+   *     site has the lowest of its servers, since a slow relay delays only the others.
    */
-  public record Lags(int lagMillis, int busyLagMillis, int siteLagMillis, int queueLagMillis) {}
+  public record Lags(int lagMillis, int busyLagMillis, int siteLagMillis, int queueLagMillis, int linkLagMillis) {}
 
   /** The lags of the messages from the site whose name has the hash {@code site}. */
   public record SlowSource(long site, Lags lags) {}
@@ -52,18 +54,19 @@ public record LoadReport(
   /**
    * Returns the load of a view, for the servers of {@code ownSite}, whose hash is {@code
    * ownSource}. It has the lags of their messages. Those share every queue that throttling them can
-   * shorten, and another site's uplink is no such queue.
+   * shorten, and another site's uplink is no such queue. The lower median of two sites is the
+   * own one, so there the lag of the link between them counts too.
    */
   public static LoadReport aggregateSites(
       List<LoadReport> sites, LoadReport ownSite, long ownSource) {
     List<Lags> lags = listLags(sites, ownSource);
     return new LoadReport(
         new Lags(
-            selectMedian(lags, Lags::lagMillis),
+            Math.max(selectMedian(lags, Lags::lagMillis), sites.size() == 2 ? selectHighest(lags, Lags::linkLagMillis, 1) : 0),
             Math.max(
                 selectCommon(lags, Lags::busyLagMillis), ownSite.getLags(ownSource).siteLagMillis),
             0,
-            selectHighest(lags, Lags::queueLagMillis, Math.max(1, sites.size() / 2 - 1))),
+            selectHighest(lags, Lags::queueLagMillis, Math.max(1, sites.size() / 2 - 1)), 0),
         List.of(),
         selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
         selectHighest(sites, LoadReport::producerRate, 1),
@@ -99,7 +102,8 @@ public record LoadReport(
         Math.max(gatewayLagMillis, selectCommon(servers, Lags::busyLagMillis)),
         Math.max(
             gatewayLagMillis,
-            selectHighest(servers, Lags::queueLagMillis, 1 + servers.size() / 10)));
+            selectHighest(servers, Lags::queueLagMillis, 1 + servers.size() / 10)),
+        selectHighest(servers, Lags::linkLagMillis, servers.size()));
   }
 
   private static <T> int selectMedian(List<T> reports, ToIntFunction<T> value) {
