@@ -20,7 +20,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 ## Merges
 
 - [Backlog as ranges from many holders](range-fetch.md)
-- [Limiting and forecasting a merge](backlog-limit.md)
+- [Limiting, spreading and forecasting a merge](backlog-limit.md)
 - [Buffers under a memory limit](memory-limit.md)
 - [The bulk path](bulk-path.md)
 - [Nothing waits for the slowest](nothing-waits-for-the-slowest.md)

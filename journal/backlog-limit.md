@@ -1,4 +1,4 @@
-# Limiting and forecasting a merge
+# Limiting, spreading and forecasting a merge
 
 ## Problem
 
@@ -29,6 +29,32 @@ An entry of the replicated configuration is delivered after all that its server 
 | 5 | 5.2 | 10 s |
 | 60 | 59.7 | 9 s |
 
+## A second link
+
+Range fetch already used the holders of two sites at once. It never used a third site that has released the backlog and can only forward it, since it took the nearest holder. `BacklogLimitScenarioTest`, one seed, 24 MB, a direct link of 1 MB/s,
+which alone needs 24 s:
+
+| Second link | Third site | Detours whenever the link is full | Suspended by any late request | **Avoided if full at under a third of the other's rate** |
+|---|---|---|---|---|
+| 1 MB/s | has the backlog | 13.3 s | | |
+| 0.125 MB/s | has the backlog | | 31.0 s, with no detour | 27.0 s |
+| 8 MB/s | forwards | 9.0 s | 19.0 s | 7.2 s |
+| 1 MB/s | forwards | 16.0 s | 17.0 s | 15.0 s |
+| 0.125 MB/s | forwards | **43.9 s** | 29.4 s | 25.2 s |
+
+The wrong guess was that the window of a narrow link keeps it harmless. The likely reason is that the servers of a site assign different ranges to it, so it gets the sum of their windows. Its ranges are then late, and are requested twice.
+
+## The forecast
+
+| Quantity | Source | Rejected |
+|---|---|---|
+| What a site has | This server's frontier when the site left the view, joined with the site's reports and the stable frontier | The stable frontier alone, which one absent server stops for days |
+| The size of a message | The mean of what was delivered since then | A sum over the log, which has released most of a long split |
+| The rate | The progress of the site in its last merge, or the limit | A probe, which would fill a shared link |
+
 ## Open
 
+- A narrow link is found after about 5 s, and tried again each minute. One that is slightly above a third of the other's rate may gain nothing.
+- A detour is tested only in the simulator, with three sites.
+- The rate of the last merge is not stored, so a restart forgets it.
 - Urgent ranges, repairs and the state for a new server bypass the limit.

@@ -1,4 +1,4 @@
-# time-4: with two sites, admission never notices a full link (open)
+# time-4: with two sites, admission never noticed a full link
 
 ## Symptom
 
@@ -14,7 +14,14 @@ Admission follows the lower median of the lag over the view's sites. Of two site
 Taking the higher lag of two sites kept the light apps under 1 s. But that lag does not say whether the link or the other site is slow. With disks of up to 500 ms at the other
 site, the healthy site's limit fell from 8 MB/s to 42 kB/s, and its own messages stalled. That is worse, so the change was undone. A fix needs a signal of the link's own queue.
 
+## Fix
+
+Each server reports a link lag for the other site's messages: their lag at the last delivery in the stream that lags most, less eight of its queue delays and four of its syncs. A site has the lowest of its servers, so one slow
+gateway throttles nobody. In a view of two sites it counts beside the median. A plain lag would also count the seconds that one large batch takes on a narrow link that is mostly idle.
+
+With three or more sites nothing changes: publishers follow the links to about half of the other sites, and a site behind a narrower link leaves the view.
+
 ## Tests
 
-`DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` is expected to fail: all 200 light messages are over 1 s late.
-`slowDisksOfOneOfTwoSitesDoNotThrottleTheOther` fails with the attempt.
+`DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` failed before: all 200 light messages were over 1 s late.
+`slowDisksOfOneOfTwoSitesDoNotThrottleTheOther` fails with the first attempt.

@@ -20,6 +20,8 @@ public final class Backlog {
   private final CurrentView view;
   private final BatchSink sink;
   private final LinkLimits limits;
+  private final LinkMeter meter;
+  private final Detours detours;
   private final PathSelector selector;
   private final BacklogFetcher fetcher;
   private final RangeResponder responder;
@@ -35,8 +37,10 @@ public final class Backlog {
     this.streams = streams;
     this.view = view;
     this.sink = sink;
-    this.limits = new LinkLimits(context, links);
-    this.selector = new PathSelector(context, links, view, limits);
+    this.limits = new LinkLimits(context);
+    this.meter = new LinkMeter(context, links, limits);
+    this.detours = new Detours(context, links, meter);
+    this.selector = new PathSelector(context, links, view, limits, meter, detours);
     FetchServices services =
         new FetchServices(
             context,
@@ -44,6 +48,7 @@ public final class Backlog {
             sink,
             selector,
             limits,
+            detours,
             new RequestTable(),
             new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()));
     this.directory = new HolderDirectory(context, streams, links);
@@ -147,7 +152,8 @@ public final class Backlog {
         }
       }
       case RangeFrame.Cancel cancel -> responder.onCancel(sender, cancel);
-      case RangeFrame.LinkUsage usage -> limits.onUsage(usage);
+      case RangeFrame.LinkUsage usage -> meter.onUsage(usage);
+      case RangeFrame.DetourQuery query -> detours.onQuery(sender, query);
       case RangeFrame.HolderQuery query -> directory.onQuery(sender, query);
       case RangeFrame.Holdings holdings -> onHoldings(sender, holdings);
     }
@@ -162,7 +168,7 @@ public final class Backlog {
   public void tick() {
     fetcher.tick();
     responder.tick();
-    limits.tick();
+    meter.tick();
   }
 
   /** Relays the buffered batches and passes them to the log. Must precede delivery in a cycle. */
@@ -192,7 +198,7 @@ public final class Backlog {
 
   private void onAnswer(Peer sender, RangeFrame.Answer answer) {
     if (!sender.isLocal() && !selector.isUrgent(streams.get(answer.getStream()), sender)) {
-      limits.onAnswer(sender, answer);
+      meter.onAnswer(sender, answer);
     }
     if (!responder.onUpstreamAnswer(sender, answer)) {
       fetcher.onAnswer(sender, answer);

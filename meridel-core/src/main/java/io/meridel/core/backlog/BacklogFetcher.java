@@ -12,6 +12,7 @@ import io.meridel.wire.peer.RangeFrame;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -153,6 +154,7 @@ final class BacklogFetcher {
     growthSampledAt = growthDue ? context.getNow() : growthSampledAt;
     double growthBytesPerSecond = 0;
     Map<String, Double> growthBySite = new HashMap<>();
+    Set<String> sourceSites = new HashSet<>();
     WorkCounter.addVisits(backlogs.size());
     for (StreamBacklog backlog : backlogs.values()) {
       StreamMeter meter = backlog.getMeter();
@@ -165,6 +167,9 @@ final class BacklogFetcher {
       growthBytesPerSecond += meter.getGrowthBytesPerSecond();
       growthBySite.merge(
           backlog.getTransfers().getEntrySite(), meter.getGrowthBytesPerSecond(), Double::sum);
+      if (!backlog.getTransfers().isStale()) {
+        sourceSites.add(backlog.getStream().getSite());
+      }
       backlog.tick(roundTripMicros);
       logStall(backlog);
       markChanged(backlog);
@@ -173,6 +178,7 @@ final class BacklogFetcher {
         .credit()
         .tick(elapsedMicros, !services.requests().isEmpty(), roundTripMicros, growthBytesPerSecond);
     services.selector().setGrowth(growthBySite);
+    services.detours().setSourceSites(sourceSites);
     waitingBacklogs.clear();
     divideCredit();
   }

@@ -10,5 +10,6 @@ record FetchServices(
     BatchSink sink,
     PathSelector selector,
     LinkLimits limits,
+    Detours detours,
     RequestTable requests,
     BacklogCredit credit) {}

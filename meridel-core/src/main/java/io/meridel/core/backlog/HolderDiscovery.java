@@ -32,6 +32,8 @@ final class HolderDiscovery {
   private long missingSequence;
   private int attemptCount;
   private long allSitesUntil;
+  private long detourQueriedSequence;
+  private long detourQueriedAt;
 
   HolderDiscovery(Context context, Links links, StreamState stream) {
     this.context = context;
@@ -45,6 +47,26 @@ final class HolderDiscovery {
     if (first <= Math.min(stream.getKnown(), stream.getReceived() + messageCount)) {
       sendQuery(first, messageCount);
     }
+  }
+
+  /**
+   * Keeps the queries over {@code detourLinks} {@code messageCount} ahead. A third site ignores
+   * them while it is busy, so they are repeated.
+   */
+  void queryDetours(List<Peer> detourLinks, long messageCount) {
+    if (context.getAge(detourQueriedAt) > MAX_RETRY_INTERVAL_MICROS) {
+      detourQueriedSequence = 0;
+    }
+    long first = Math.max(detourQueriedSequence, stream.getReceived()) + 1;
+    if (detourLinks.isEmpty()
+        || first > Math.min(stream.getKnown(), stream.getReceived() + messageCount)) {
+      return;
+    }
+    RangeFrame.Extent extent = computeExtent(first, messageCount);
+    detourQueriedSequence = extent.lastSequence();
+    detourQueriedAt = context.getNow();
+    RangeFrame query = new RangeFrame.DetourQuery(stream.getId(), extent, stream.getSite());
+    detourLinks.forEach(link -> link.send(query));
   }
 
   /**

@@ -55,7 +55,7 @@ final class PathSelector {
       boolean penalized,
       int remoteHopCount,
       boolean ejected,
-      boolean avoidedRelay,
+      boolean avoidedLink,
       boolean preferred,
       double delayMicros) {}
 
@@ -63,7 +63,7 @@ final class PathSelector {
       Comparator.comparing(Candidate::penalized)
           .thenComparingInt(Candidate::remoteHopCount)
           .thenComparing(Candidate::ejected)
-          .thenComparing(Candidate::avoidedRelay)
+          .thenComparing(Candidate::avoidedLink)
           .thenComparing(candidate -> !candidate.preferred())
           .thenComparingDouble(Candidate::delayMicros);
 
@@ -71,11 +71,15 @@ final class PathSelector {
   private final Links links;
   private final CurrentView view;
   private final LinkLimits limits;
+  private final LinkMeter meter;
+  private final Detours detours;
   private final Map<String, LatenessDetector> detectorsBySite = new HashMap<>();
   private final Map<String, LinkWindow> windowsBySite = new HashMap<>();
   private final Map<HolderPath, PathStatistics> statisticsByPath = new HashMap<>();
 
-  PathSelector(Context context, Links links, CurrentView view, LinkLimits limits) {
+  PathSelector(Context context, Links links, CurrentView view, LinkLimits limits, LinkMeter meter, Detours detours) {
+    this.meter = meter;
+    this.detours = detours;
     this.limits = limits;
     this.view = view;
     this.context = context;
@@ -130,6 +134,10 @@ final class PathSelector {
    */
   @Nullable Choice selectForSelf(StreamState stream, List<Holder> holders, @Nullable Peer owner) {
     Holder holder = selectHolder(stream, holders, path -> isOpen(findWindow(stream, path)));
+    if (holder != null && holder.path().isRemote() && !isOpen(findWindow(stream, holder.path()))) {
+      Holder detour = selectDetour(stream, holders);
+      holder = detour == null ? holder : detour;
+    }
     if (owner == null) {
       return holder == null
           ? null
@@ -157,6 +165,10 @@ final class PathSelector {
   /** Chooses for a site peer, whose window of the link from {@code site} has admitted the range. */
   @Nullable Choice selectForPeer(StreamState stream, List<Holder> holders, String site) {
     Holder holder = selectHolder(stream, holders, path -> findSite(path).equals(site));
+    if (holder != null && holder.path().isRemote() && !findSite(holder.path()).equals(site)) {
+      Holder detour = selectThrough(stream, holders, site);
+      holder = detour == null ? holder : detour;
+    }
     return holder == null || exceedsOtherLimit(stream, holder.path(), site)
         ? null
         : new Choice(holder.path(), holder.lastSequence(), findSite(holder.path()), null, false);
@@ -220,13 +232,34 @@ final class PathSelector {
                 isPenalized(path, statistics),
                 path.countRemoteHops(),
                 path.peer().getState().ejected(),
-                isAvoidedRelay(stream, path),
+                isAvoidedLink(stream, path),
                 preferred.test(path),
                 statistics.estimateDelayMicros());
         best = best == null || PREFERENCE.compare(candidate, best) < 0 ? candidate : best;
       }
     }
     return best == null ? null : best.holder();
+  }
+
+  /** Returns a holder behind a detour whose window is open, or null. */
+  private @Nullable Holder selectDetour(StreamState stream, List<Holder> holders) {
+    for (Peer link : detours.listDetourLinks(stream.getSite())) {
+      Holder holder = selectThrough(stream, holders, link.getInfo().site());
+      if (holder != null && isOpen(findWindow(stream, holder.path()))) {
+        return holder;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a holder whose batches enter from {@code site} and whose path has not failed. */
+  private @Nullable Holder selectThrough(StreamState stream, List<Holder> holders, String site) {
+    return selectHolder(
+        stream,
+        holders.stream()
+            .filter(holder -> findSite(holder.path()).equals(site) && !isPenalized(holder.path()))
+            .toList(),
+        _ -> true);
   }
 
   /** A site peer has checked only the limit of the link from {@code admittedSite}. */
@@ -267,8 +300,8 @@ final class PathSelector {
     return (upstream == null ? path.peer().getInfo() : upstream).site();
   }
 
-  private boolean isAvoidedRelay(StreamState stream, HolderPath path) {
-    return !context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
-        && !path.peer().getInfo().site().equals(stream.getSite());
+  private boolean isAvoidedLink(StreamState stream, HolderPath path) {
+    return context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+        ? meter.isNarrow(findSite(path)) : !path.peer().getInfo().site().equals(stream.getSite());
   }
 }

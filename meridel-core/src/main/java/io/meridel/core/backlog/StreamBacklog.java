@@ -189,6 +189,7 @@ final class StreamBacklog {
     }
     if (holders.isScattered()) {
       discovery.queryAhead(countLookaheadMessages());
+      discovery.queryDetours(services.detours().listDetourLinks(stream.getSite()), countLookaheadMessages());
     }
   }
 

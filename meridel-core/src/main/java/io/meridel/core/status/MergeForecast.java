@@ -67,6 +67,7 @@ public final class MergeForecast {
     Rate progress = new Rate();
     Frontier delivered;
     Frontier reported = Frontier.EMPTY;
+    Map<StreamState, Long> coveredByStream = Map.of();
     long owedCount;
     long sampledCount;
     long sampledBytes;
@@ -171,7 +172,7 @@ public final class MergeForecast {
     return sampledFrontier == null
         ? new Interval(0, 0, 0)
         : new Interval(
-            seconds, countMessagesAfter(sampledFrontier), deliveredBytes.getAsLong() - sampledBytes);
+            seconds, countMessagesAfter(collectCoveredPrefixes(sampledFrontier)), deliveredBytes.getAsLong() - sampledBytes);
   }
 
   private void sampleAbsence(String site, Absence absence, Interval interval) {
@@ -182,17 +183,23 @@ public final class MergeForecast {
       absence.sampledBytes += interval.byteCount();
     }
     boolean reported = !absence.reported.isEmpty();
-    long previousCount = absence.owedCount;
-    long unreportedCount = countMessagesAfter(absence.delivered);
     absence.delivered = absence.delivered.join(absence.reported);
     absence.reported = Frontier.EMPTY;
-    absence.owedCount = reported ? countMessagesAfter(absence.delivered) : unreportedCount;
+    Map<StreamState, Long> coveredByStream = collectCoveredPrefixes(absence.delivered);
+    long progressCount = 0;
+    for (Map.Entry<StreamState, Long> previous : absence.coveredByStream.entrySet()) {
+      StreamState stream = previous.getKey();
+      progressCount += coveredByStream.getOrDefault(stream, stream.getDelivered()) - previous.getValue();
+    }
+    long previousCount = absence.owedCount;
+    absence.coveredByStream = coveredByStream;
+    absence.owedCount = countMessagesAfter(coveredByStream);
     if (!reachable) {
       absence.growth.addSample((double) interval.messageCount(), interval.seconds());
       absence.progress = new Rate();
     } else if (absence.merging) {
-      absence.growth.addSample((double) Math.max(0, unreportedCount - previousCount), interval.seconds());
-      absence.progress.addSample((double) (unreportedCount - absence.owedCount), interval.seconds());
+      absence.growth.addSample((double) (absence.owedCount - previousCount + progressCount), interval.seconds());
+      absence.progress.addSample((double) progressCount, interval.seconds());
     }
     absence.merging = reachable && (absence.merging || reported);
   }
@@ -231,14 +238,22 @@ public final class MergeForecast {
     return limit == 0 ? rate : Math.min(rate, (double) limit);
   }
 
-  /** Counts the delivered messages that are neither stable nor covered by {@code frontier}. */
-  private long countMessagesAfter(Frontier frontier) {
+  /** Returns the prefixes that are stable or in {@code frontier}, where more is delivered here. */
+  private Map<StreamState, Long> collectCoveredPrefixes(Frontier frontier) {
     Frontier expanded = streams.expand(frontier);
-    long count = 0;
+    Map<StreamState, Long> coveredByStream = new HashMap<>();
     for (StreamState stream : streams.getUnstable()) {
       long covered = Math.max(stream.getStable(), expanded.get(stream.getId()));
-      count += Math.max(0, stream.getDelivered() - covered);
+      if (covered < stream.getDelivered()) {
+        coveredByStream.put(stream, covered);
+      }
     }
-    return count;
+    return coveredByStream;
+  }
+
+  private static long countMessagesAfter(Map<StreamState, Long> coveredByStream) {
+    return coveredByStream.entrySet().stream()
+        .mapToLong(covered -> covered.getKey().getDelivered() - covered.getValue())
+        .sum();
   }
 }

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.admin.Administration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Site 1 sends its backlog to site 2 over links that are limited or narrow. */
 class BacklogLimitScenarioTest {
@@ -64,6 +67,23 @@ class BacklogLimitScenarioTest {
 
     assertThat(measureRate(scenario, 1, 3, 12)).isBetween(0.7 * LIMIT, 1.2 * LIMIT);
     scenario.waitForDelivery(lastMessage, simulation.getServers(), 30 * SECOND);
+  }
+
+  /** Site 3 has released the backlog and can only forward it. The direct link alone takes 24 s. */
+  @ParameterizedTest
+  @CsvSource({"1000000, 17", "125000, 27"})
+  @Tag("long")
+  void mergeUsesAnIdlePathThroughAThirdSiteUnlessItIsNarrow(long secondCapacity, int maxSeconds) {
+    Scenario scenario = new Scenario(createSettings(8, 3, 2).limitBudget(12 << 20));
+    SimulatedServer receiver = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
+    SentMessage lastMessage = publishBacklog(scenario);
+    scenario.network.setCapacity(scenario.getServer("site1-1"), receiver, 1_000_000);
+    scenario.network.setCapacity(scenario.getServer("site3-1"), receiver, secondCapacity);
+
+    heal.run();
+
+    scenario.waitForDelivery(lastMessage, scenario.simulation.getSite(2), maxSeconds * SECOND);
   }
 
   private static Settings createSettings(Integer... siteSizes) {

@@ -137,7 +137,11 @@ public sealed interface RangeFrame extends PeerFrame {
       List<Long> hops)
       implements RangeFrame {}
 
-  /** The sender has received {@code byteCount} more of backlog over the limited link to a site. */
+  /** Asks a third site to pass a {@link HolderQuery} on to {@code site}, if that link is idle. */
+  @Tag(211)
+  record DetourQuery(long stream, Extent extent, String site) implements RangeFrame {}
+
+  /** The sender has received {@code byteCount} more of backlog over the link from {@code site}. */
   @Tag(210)
   record LinkUsage(String site, long byteCount) implements RangeFrame {}
 }
