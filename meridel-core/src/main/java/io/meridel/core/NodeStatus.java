@@ -135,11 +135,11 @@ public record NodeStatus(
    * @param unreachableSeconds since the last path, or since this server's start; null if reachable
    * @param unreachableSinceStart whether this server has had no path, so the cut may be older
    * @param backlogCount messages from the site that are known to exist and not delivered here
-   * @param catchUpSeconds 0 if only live traffic is in flight, and null if the site is unreachable or the backlog is not
-   *     shrinking
+   * @param catchUpSeconds 0 if only live traffic is in flight, and null if the site is unreachable
+   *     or the backlog is not shrinking
    * @param stalled whether the site offers messages, and none has arrived for 10 s of requests
-   * @param owedBytes the stored size of the messages that are delivered here and not at the site; 0 if
-   *     the site is in the view, and null if it is unknown
+   * @param owedBytes the stored size of the messages that are delivered here and not at the site; 0
+   *     if the site is in the view, and null if it is unknown
    * @param mergeSeconds the time until the site has those, from now or from a heal; null if no rate
    *     is known, or if they grow faster
    * @param backlogLimitBytesPerSecond the operator's limit for the link, or null

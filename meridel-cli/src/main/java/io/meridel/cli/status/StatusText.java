@@ -72,7 +72,15 @@ final class StatusText {
                 .valueStream()
                 .map(warning -> List.of(getText(warning, "code"), getText(warning, "text"))))
         + formatTable(
-            List.of("SITE", "REACHABLE", "BACKLOG", "CATCH-UP", "BACKLOG THERE", "OWED", "MERGE", "LIMIT"),
+            List.of(
+                "SITE",
+                "REACHABLE",
+                "BACKLOG",
+                "CATCH-UP",
+                "BACKLOG THERE",
+                "OWED",
+                "MERGE",
+                "LIMIT"),
             status
                 .path("sites")
                 .valueStream()
@@ -157,7 +165,9 @@ final class StatusText {
             .orElse("unknown"),
         site.path("owedBytes").isNumber() ? formatBytes(site, "owedBytes") : "unknown",
         site.path("mergeSeconds").isNumber() ? formatSeconds(site.path("mergeSeconds")) : "unknown",
-        site.path("backlogLimitBytesPerSecond").isNumber() ? formatBytes(site, "backlogLimitBytesPerSecond") + "/s" : "none");
+        site.path("backlogLimitBytesPerSecond").isNumber()
+            ? formatBytes(site, "backlogLimitBytesPerSecond") + "/s"
+            : "none");
   }
 
   private static String formatPath(JsonNode site) {

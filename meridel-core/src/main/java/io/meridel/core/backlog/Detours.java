@@ -1,5 +1,6 @@
 package io.meridel.core.backlog;
 
+import io.meridel.core.Rule;
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
@@ -36,13 +37,19 @@ final class Detours {
 
   /** Returns the links for detours to {@code site}, on which the servers of this site agree. */
   List<Peer> listDetourLinks(String site) {
-    if (!sourceSites.contains(site) || !meter.isSaturated(site)) {
+    if (!context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
+        || !sourceSites.contains(site)
+        || !meter.isSaturated(site)) {
       return List.of();
     }
     long pairKey = Ids.mix(Ids.hashName(site), Ids.hashName(context.getSelf().site()));
     return links.getSiteLinks().stream()
-        .filter(link -> !sourceSites.contains(link.getInfo().site()) && !meter.isNarrow(link.getInfo().site()))
-        .sorted(Comparator.comparingLong(link -> Ids.mix(pairKey, Ids.hashName(link.getInfo().site()))))
+        .filter(
+            link ->
+                !sourceSites.contains(link.getInfo().site())
+                    && !meter.isNarrow(link.getInfo().site()))
+        .sorted(
+            Comparator.comparingLong(link -> Ids.mix(pairKey, Ids.hashName(link.getInfo().site()))))
         .limit(MAX_DETOUR_COUNT)
         .toList();
   }

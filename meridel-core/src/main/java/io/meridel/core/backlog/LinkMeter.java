@@ -68,7 +68,8 @@ final class LinkMeter {
     Usage usage = usagesBySite.get(site);
     return usage != null
         && context.getNow() < usage.capacityValidUntil
-        && NARROW_RATIO * Math.max(usage.capacityBytesPerSecond, usage.bytesPerSecond) < maxBytesPerSecond;
+        && NARROW_RATIO * Math.max(usage.capacityBytesPerSecond, usage.bytesPerSecond)
+            < maxBytesPerSecond;
   }
 
   void onAnswer(Peer sender, RangeFrame.Answer answer) {
@@ -85,7 +86,9 @@ final class LinkMeter {
   void tick() {
     double decay = Math.exp((double) -context.getAge(tickedAt) / TIME_CONSTANT_MICROS);
     tickedAt = context.getNow();
-    usagesBySite.values().removeIf(usage -> context.getAge(usage.activeAt) > CAPACITY_VALIDITY_MICROS);
+    usagesBySite
+        .values()
+        .removeIf(usage -> context.getAge(usage.activeAt) > CAPACITY_VALIDITY_MICROS);
     maxBytesPerSecond = 0;
     usagesBySite.forEach(
         (site, usage) -> {

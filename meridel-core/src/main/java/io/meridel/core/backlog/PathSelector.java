@@ -77,7 +77,13 @@ final class PathSelector {
   private final Map<String, LinkWindow> windowsBySite = new HashMap<>();
   private final Map<HolderPath, PathStatistics> statisticsByPath = new HashMap<>();
 
-  PathSelector(Context context, Links links, CurrentView view, LinkLimits limits, LinkMeter meter, Detours detours) {
+  PathSelector(
+      Context context,
+      Links links,
+      CurrentView view,
+      LinkLimits limits,
+      LinkMeter meter,
+      Detours detours) {
     this.meter = meter;
     this.detours = detours;
     this.limits = limits;
@@ -302,6 +308,7 @@ final class PathSelector {
 
   private boolean isAvoidedLink(StreamState stream, HolderPath path) {
     return context.isEnabled(Rule.BACKLOG_AVOIDS_NARROW_LINK)
-        ? meter.isNarrow(findSite(path)) : !path.peer().getInfo().site().equals(stream.getSite());
+        ? meter.isNarrow(findSite(path))
+        : !path.peer().getInfo().site().equals(stream.getSite());
   }
 }

@@ -189,7 +189,8 @@ final class StreamBacklog {
     }
     if (holders.isScattered()) {
       discovery.queryAhead(countLookaheadMessages());
-      discovery.queryDetours(services.detours().listDetourLinks(stream.getSite()), countLookaheadMessages());
+      discovery.queryDetours(
+          services.detours().listDetourLinks(stream.getSite()), countLookaheadMessages());
     }
   }
 

@@ -200,7 +200,11 @@ public final class ProgressExchange {
         if (source.getValue() > SLOW_SOURCE_LAG_MICROS) {
           slowSources.add(
               new LoadReport.SlowSource(
-                  Ids.hashName(source.getKey()), computeLags(source.getValue(), lagMicros, lagMeter.getStandingLagMicros(source.getKey()))));
+                  Ids.hashName(source.getKey()),
+                  computeLags(
+                      source.getValue(),
+                      lagMicros,
+                      lagMeter.getStandingLagMicros(source.getKey()))));
         } else {
           otherLagMicros = Math.max(otherLagMicros, source.getValue());
         }

@@ -297,7 +297,15 @@ public final class NodeAssembly implements ReplicatedState {
             replicator,
             control.exchange,
             new NeighborReports(context, links),
-            new MergeForecast(context, links, streams, view, journal, replicator.getBacklog().getLimits(), ledger::getDeliveredBatchBytes, control.exchange::isReachable)),
+            new MergeForecast(
+                context,
+                links,
+                streams,
+                view,
+                journal,
+                replicator.getBacklog().getLimits(),
+                ledger::getDeliveredBatchBytes,
+                control.exchange::isReachable)),
         new LogReporter(
             context.getLog(),
             budget,

@@ -54,7 +54,8 @@ public final class DeliveryLagMeter {
       long lagMicros = measureSourceLag(source.getValue(), reachable, propagationMicros, now);
       lagMicrosBySite.put(source.getKey(), lagMicros);
       Sample oldest = source.getValue().peek();
-      advancesBySite.compute(source.getKey(), (_, previous) -> findLastAdvance(oldest, previous, lagMicros));
+      advancesBySite.compute(
+          source.getKey(), (_, previous) -> findLastAdvance(oldest, previous, lagMicros));
       maxLagMicros = Math.max(maxLagMicros, lagMicros);
     }
     return maxLagMicros;
@@ -66,15 +67,16 @@ public final class DeliveryLagMeter {
   }
 
   /**
-   * Returns the lag of the messages of {@code site} at the last delivery in the stream that lags most.
-   * It shows a standing queue, and neither a cut nor the transfer of one large batch.
+   * Returns the lag of the messages of {@code site} at the last delivery in the stream that lags
+   * most. It shows a standing queue, and neither a cut nor the transfer of one large batch.
    */
   public long getStandingLagMicros(String site) {
     Advance advance = advancesBySite.get(site);
     return advance == null ? 0 : advance.lagMicros();
   }
 
-  private static @Nullable Advance findLastAdvance(@Nullable Sample oldest, @Nullable Advance previous, long lagMicros) {
+  private static @Nullable Advance findLastAdvance(
+      @Nullable Sample oldest, @Nullable Advance previous, long lagMicros) {
     if (oldest == null || oldest.stream().getDelivered() == oldest.delivered()) {
       return null;
     }

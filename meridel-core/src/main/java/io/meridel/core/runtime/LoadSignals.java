@@ -139,7 +139,8 @@ public final class LoadSignals {
 
   /** Returns the most lag that this server's recent queue and sync delays can explain. */
   public long computeOwnDelayMicros() {
-    return CYCLES_PER_DELIVERY * getRecentQueueDelayMicros() + SYNCS_PER_DELIVERY * getRecentSyncMicros();
+    return CYCLES_PER_DELIVERY * getRecentQueueDelayMicros()
+        + SYNCS_PER_DELIVERY * getRecentSyncMicros();
   }
 
   /**

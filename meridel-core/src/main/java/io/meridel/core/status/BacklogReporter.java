@@ -218,9 +218,11 @@ public final class BacklogReporter {
         reachable ? null : (double) context.getAge(reachableAt) / SECOND,
         !reachable && !lastReachableTimes.containsKey(site),
         backlog,
-        reachable ? backlogTrends
-            .getOrDefault(site, new Trend())
-            .predictSeconds(behindSites.contains(site) ? backlog : 0) : null,
+        reachable
+            ? backlogTrends
+                .getOrDefault(site, new Trend())
+                .predictSeconds(behindSites.contains(site) ? backlog : 0)
+            : null,
         isLinkStalled(site),
         estimate.owedBytes(),
         estimate.mergeSeconds(),

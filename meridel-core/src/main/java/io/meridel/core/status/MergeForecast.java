@@ -172,7 +172,9 @@ public final class MergeForecast {
     return sampledFrontier == null
         ? new Interval(0, 0, 0)
         : new Interval(
-            seconds, countMessagesAfter(collectCoveredPrefixes(sampledFrontier)), deliveredBytes.getAsLong() - sampledBytes);
+            seconds,
+            countMessagesAfter(collectCoveredPrefixes(sampledFrontier)),
+            deliveredBytes.getAsLong() - sampledBytes);
   }
 
   private void sampleAbsence(String site, Absence absence, Interval interval) {
@@ -189,7 +191,8 @@ public final class MergeForecast {
     long progressCount = 0;
     for (Map.Entry<StreamState, Long> previous : absence.coveredByStream.entrySet()) {
       StreamState stream = previous.getKey();
-      progressCount += coveredByStream.getOrDefault(stream, stream.getDelivered()) - previous.getValue();
+      progressCount +=
+          coveredByStream.getOrDefault(stream, stream.getDelivered()) - previous.getValue();
     }
     long previousCount = absence.owedCount;
     absence.coveredByStream = coveredByStream;
@@ -198,7 +201,8 @@ public final class MergeForecast {
       absence.growth.addSample((double) interval.messageCount(), interval.seconds());
       absence.progress = new Rate();
     } else if (absence.merging) {
-      absence.growth.addSample((double) (absence.owedCount - previousCount + progressCount), interval.seconds());
+      absence.growth.addSample(
+          (double) (absence.owedCount - previousCount + progressCount), interval.seconds());
       absence.progress.addSample((double) progressCount, interval.seconds());
     }
     absence.merging = reachable && (absence.merging || reported);

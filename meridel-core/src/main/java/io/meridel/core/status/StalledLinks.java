@@ -56,7 +56,9 @@ final class StalledLinks {
     stalledSampleCountsBySite.replaceAll(
         (site, count) -> awaitedSites.contains(site) ? count : count - 1);
     awaitedSites.forEach(
-        site -> stalledSampleCountsBySite.merge(site, 1, (count, _) -> Math.min(count + 1, 2 * MIN_STALLED_SAMPLE_COUNT)));
+        site ->
+            stalledSampleCountsBySite.merge(
+                site, 1, (count, _) -> Math.min(count + 1, 2 * MIN_STALLED_SAMPLE_COUNT)));
     stalledSampleCountsBySite.values().removeIf(count -> count <= 0);
     stalledSampleCountsBySite.keySet().removeAll(arrivingSites);
   }

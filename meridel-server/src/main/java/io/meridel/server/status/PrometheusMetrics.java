@@ -224,10 +224,26 @@ public final class PrometheusMetrics {
         "Estimated time to deliver the site's backlog",
         sites,
         SiteStatus::catchUpSeconds);
-    addSiteGauges("meridel_site_stalled", "1 if the site answers and its messages do not arrive", sites, site -> site.stalled() ? 1 : 0);
-    addSiteGauges("meridel_site_owed_bytes", "Estimated size of the messages that are delivered here and not at the site", sites, SiteStatus::owedBytes);
-    addSiteGauges("meridel_site_merge_seconds", "Estimated time to send the owed bytes to the site", sites, SiteStatus::mergeSeconds);
-    addSiteGauges("meridel_site_backlog_limit_bytes_per_second", "The limit on backlog over the link to the site", sites, SiteStatus::backlogLimitBytesPerSecond);
+    addSiteGauges(
+        "meridel_site_stalled",
+        "1 if the site answers and its messages do not arrive",
+        sites,
+        site -> site.stalled() ? 1 : 0);
+    addSiteGauges(
+        "meridel_site_owed_bytes",
+        "Estimated size of the messages that are delivered here and not at the site",
+        sites,
+        SiteStatus::owedBytes);
+    addSiteGauges(
+        "meridel_site_merge_seconds",
+        "Estimated time to send the owed bytes to the site",
+        sites,
+        SiteStatus::mergeSeconds);
+    addSiteGauges(
+        "meridel_site_backlog_limit_bytes_per_second",
+        "The limit on backlog over the link to the site",
+        sites,
+        SiteStatus::backlogLimitBytesPerSecond);
   }
 
   private void addLog(NodeStatus.LogStatus log) {

@@ -139,7 +139,9 @@ final class Warnings {
     List<String> stalledSites =
         node.sites().stream().filter(SiteStatus::stalled).map(SiteStatus::site).toList();
     if (!stalledSites.isEmpty()) {
-      addCritical("link_stalled", "The link to " + String.join(", ", stalledSites) + " connects but carries no data.");
+      addCritical(
+          "link_stalled",
+          "The link to " + String.join(", ", stalledSites) + " connects but carries no data.");
     }
     List<SiteStatus> linkedSites =
         node.sites().stream()

@@ -125,7 +125,8 @@ class StatusScenarioTest {
       heal.run();
       long healedMicros = scenario.simulation.getNowMicros();
       scenario.runFor(7 * SECOND);
-      assertThat(findSite(sender, "site2").owedBytes()).isBetween(payloadBytes / 3, payloadBytes * 3 / 4);
+      assertThat(findSite(sender, "site2").owedBytes())
+          .isBetween(payloadBytes / 3, payloadBytes * 3 / 4);
       scenario.waitForDelivery(client.getMessages().getLast(), List.of(receiver), 20 * SECOND);
       double mergeSeconds = (double) (scenario.simulation.getNowMicros() - healedMicros) / SECOND;
       if (splitIndex == 0) {
@@ -149,7 +150,8 @@ class StatusScenarioTest {
         scenario.network.dropFrames(
             (server, frame) ->
                 receivers.contains(server)
-                    && (frame instanceof ReplicationFrame.Transfer || frame instanceof RangeFrame.Answer));
+                    && (frame instanceof ReplicationFrame.Transfer
+                        || frame instanceof RangeFrame.Answer));
     scenario.runFor(20 * SECOND);
 
     for (SimulatedServer receiver : receivers) {

@@ -33,7 +33,8 @@ public record LoadReport(
    * @param linkLagMillis the lag of a standing queue that neither the CPU nor the disk explains. A
    *     site has the lowest of its servers, since a slow relay delays only the others.
    */
-  public record Lags(int lagMillis, int busyLagMillis, int siteLagMillis, int queueLagMillis, int linkLagMillis) {}
+  public record Lags(
+      int lagMillis, int busyLagMillis, int siteLagMillis, int queueLagMillis, int linkLagMillis) {}
 
   /** The lags of the messages from the site whose name has the hash {@code site}. */
   public record SlowSource(long site, Lags lags) {}
@@ -54,19 +55,22 @@ public record LoadReport(
   /**
    * Returns the load of a view, for the servers of {@code ownSite}, whose hash is {@code
    * ownSource}. It has the lags of their messages. Those share every queue that throttling them can
-   * shorten, and another site's uplink is no such queue. The lower median of two sites is the
-   * own one, so there the lag of the link between them counts too.
+   * shorten, and another site's uplink is no such queue. The lower median of two sites is the own
+   * one, so there the lag of the link between them counts too.
    */
   public static LoadReport aggregateSites(
       List<LoadReport> sites, LoadReport ownSite, long ownSource) {
     List<Lags> lags = listLags(sites, ownSource);
     return new LoadReport(
         new Lags(
-            Math.max(selectMedian(lags, Lags::lagMillis), sites.size() == 2 ? selectHighest(lags, Lags::linkLagMillis, 1) : 0),
+            Math.max(
+                selectMedian(lags, Lags::lagMillis),
+                sites.size() == 2 ? selectHighest(lags, Lags::linkLagMillis, 1) : 0),
             Math.max(
                 selectCommon(lags, Lags::busyLagMillis), ownSite.getLags(ownSource).siteLagMillis),
             0,
-            selectHighest(lags, Lags::queueLagMillis, Math.max(1, sites.size() / 2 - 1)), 0),
+            selectHighest(lags, Lags::queueLagMillis, Math.max(1, sites.size() / 2 - 1)),
+            0),
         List.of(),
         selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
         selectHighest(sites, LoadReport::producerRate, 1),

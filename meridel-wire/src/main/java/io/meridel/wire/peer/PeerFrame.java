@@ -17,7 +17,8 @@ public sealed interface PeerFrame
         RetentionFrame,
         RoutedFrame,
         SequencingFrame,
-        DeliveryReport, StatusReport,
+        DeliveryReport,
+        StatusReport,
         SubscriptionFrame {
   Codec<PeerFrame> CODEC = Codec.derive(PeerFrame.class);
 
