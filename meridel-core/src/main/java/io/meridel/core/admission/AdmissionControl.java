@@ -9,7 +9,6 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.LoadSignals;
-import io.meridel.core.runtime.RateController;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;

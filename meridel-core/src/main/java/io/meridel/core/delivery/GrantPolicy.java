@@ -184,7 +184,7 @@ public final class GrantPolicy {
       }
     }
     window.setViewSize(view.getMembers().size());
-    rateLimit.update(context.getLoad().getCongestionRatio(), usedRate, feedbackDelay, seconds);
+    rateLimit.update(context.getLoad().getCongestionRatio(), usedRate, seconds);
     window.setMaxWorkPerSecond(rateLimit.getWorkPerSecond());
     window.update(
         context.getNow(),

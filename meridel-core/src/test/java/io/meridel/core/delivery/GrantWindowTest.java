@@ -114,7 +114,7 @@ final class GrantWindowTest {
       }
       long lagMicros = (tick + 1 - processedTickCount) * TICK_INTERVAL;
       double congestionRatio = fixedCongestionRatio + usedRate / congestingRate;
-      rateLimit.update(congestionRatio, usedRate, FEEDBACK_MICROS, 1.0 / TICKS_PER_SECOND);
+      rateLimit.update(congestionRatio, usedRate, 1.0 / TICKS_PER_SECOND);
       window.setMaxWorkPerSecond(rateLimit.getWorkPerSecond());
       window.update(tick * TICK_INTERVAL, work, usedRate, lagMicros, FEEDBACK_MICROS, true);
       grantedByTick.add(deliveredWork + window.computeLeadWork());

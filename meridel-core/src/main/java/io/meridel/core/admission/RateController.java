@@ -1,19 +1,18 @@
-package io.meridel.core.runtime;
+package io.meridel.core.admission;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
 
 /**
- * Sets the bytes a second that one server admits, from the queueing delay of admitted messages. A
- * merge uses the same law for its backlog.
+ * Sets the bytes a second that one server admits, from the queueing delay of admitted messages.
  *
  * <p>That delay is the integral of the excess load, so this is a PI controller on the logarithm of
  * the limit. The proportional term falls and rises with the delay, so a short stall leaves little
  * behind. The gains follow the feedback delay, which keeps a cluster of any size stable. See
  * journal/admission.md.
  */
-public final class RateController {
-  public static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
+final class RateController {
+  static final long TARGET_DELAY_MICROS = 150 * MILLISECOND;
 
   /** The time constant with which a limit that is not used shrinks. */
   private static final long UNUSED_DECAY_MICROS = 10 * SECOND;
@@ -46,19 +45,18 @@ public final class RateController {
    * @param usedRate the bytes a second that this server must be ready to admit
    * @param initialRate the limit of a server that has admitted nothing
    */
-  public record Sample(
-      long delayMicros, long propagationMicros, double usedRate, double initialRate) {}
+  record Sample(long delayMicros, long propagationMicros, double usedRate, double initialRate) {}
 
-  public double getLimit() {
+  double getLimit() {
     return limit;
   }
 
   /** Returns the limit that would apply with no delay. */
-  public double getIntegratedLimit() {
+  double getIntegratedLimit() {
     return integratedLimit;
   }
 
-  public void update(Sample sample, long elapsedMicros) {
+  void update(Sample sample, long elapsedMicros) {
     // A steep response to late feedback would oscillate, so its scale grows with that lateness.
     long scaleMicros =
         TARGET_DELAY_MICROS + Math.max(0, sample.propagationMicros() - TARGET_DELAY_MICROS) / 4;

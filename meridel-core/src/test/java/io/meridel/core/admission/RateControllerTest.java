@@ -1,4 +1,4 @@
-package io.meridel.core.runtime;
+package io.meridel.core.admission;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
 import static io.meridel.core.runtime.Context.SECOND;
