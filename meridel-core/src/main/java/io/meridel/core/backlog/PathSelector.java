@@ -31,7 +31,7 @@ final class PathSelector {
   /** An owner sends a piece to its whole site in one burst, behind which live traffic waits. */
   private static final long MAX_LARGE_SITE_PIECE_BYTES = 1 << 20;
 
-  private static final int SMALL_SITE_SIZE = 8;
+  private static final int SMALL_SITE_SIZE = 3;
 
   /** The classes of piece lengths are wide, so that the servers of a site compute the same. */
   private static final int PIECE_BITS_STEP = 2;
