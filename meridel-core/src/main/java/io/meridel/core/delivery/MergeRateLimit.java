@@ -20,7 +20,7 @@ final class MergeRateLimit {
   private static final int SMALL_CLUSTER_SIZE = 16;
 
   private static final double SMALL_IDLE_GAIN_PER_SECOND = 8;
-  private static final double LARGE_IDLE_GAIN_PER_SECOND = 0.1;
+  private static final double LARGE_IDLE_GAIN_PER_SECOND = 0.3;
   private static final double INITIAL_WORK_PER_SECOND = 48 << 20;
   private static final double UNLIMITED_WORK_PER_SECOND = 1e11;
 
@@ -28,9 +28,9 @@ final class MergeRateLimit {
   private static final double MIN_WORK_PER_SECOND = 3 << 20;
 
   /** A limit that is further above the recent peak rate would have no effect when it falls. */
-  private static final double MAX_HEADROOM = 1.3;
+  private static final double HEADROOM = 1.3;
 
-  private static final double PEAK_RATE_SECONDS = 2;
+  private static final double PEAK_RATE_SECONDS = 4;
   private static final double MEAN_CONGESTION_SECONDS = 0.4;
 
   private boolean smallCluster = true;
@@ -53,13 +53,13 @@ final class MergeRateLimit {
             * seconds
             / MEAN_CONGESTION_SECONDS;
     double error = TARGET_CONGESTION_RATIO - meanCongestionRatio;
+    double idleShare = Math.pow(Math.max(0, error) / TARGET_CONGESTION_RATIO, 2);
     double idleGain =
-        (smallCluster ? SMALL_IDLE_GAIN_PER_SECOND : LARGE_IDLE_GAIN_PER_SECOND)
-            * Math.pow(Math.max(0, error) / TARGET_CONGESTION_RATIO, 2);
+        idleShare * (smallCluster ? SMALL_IDLE_GAIN_PER_SECOND : LARGE_IDLE_GAIN_PER_SECOND);
     double maxLimit =
         smallCluster && error > 0
             ? UNLIMITED_WORK_PER_SECOND
-            : Math.max(INITIAL_WORK_PER_SECOND, MAX_HEADROOM * peakWorkPerSecond);
+            : Math.max(INITIAL_WORK_PER_SECOND, (HEADROOM + idleShare) * peakWorkPerSecond);
     integratedLimit =
         Math.clamp(
             integratedLimit * Math.exp((INTEGRAL_GAIN_PER_SECOND * error + idleGain) * seconds),
