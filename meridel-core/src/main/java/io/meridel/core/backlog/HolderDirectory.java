@@ -2,6 +2,7 @@ package io.meridel.core.backlog;
 
 import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
+import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Log;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
@@ -31,8 +32,18 @@ final class HolderDirectory {
   /** Bounds the time that one answer takes of the protocol thread. */
   private static final int MAX_SCANNED_BATCHES = 8192;
 
-  /** The stored {@code ranges} of a block while the stream had the given prefixes. */
-  private record Block(List<StreamRange> ranges, long received, long trimmed, long scannedAt) {}
+  /**
+   * The stored ranges of a block while the stream had the given prefixes.
+   *
+   * @param spareRanges the trimmed batches that name other custodians. Most are about to be
+   *     deleted, so they are listed only to a query that starts in them.
+   */
+  private record Block(
+      List<StreamRange> ranges,
+      List<StreamRange> spareRanges,
+      long received,
+      long trimmed,
+      long scannedAt) {}
 
   /** An answer in progress. */
   private static final class Scan {
@@ -41,6 +52,7 @@ final class HolderDirectory {
     final long received;
     final long trimmed;
     final RangeSet ranges = new RangeSet();
+    final RangeSet spareRanges = new RangeSet();
     long nextSequence;
     long prefetchedSequence;
     int batchCount;
@@ -136,8 +148,14 @@ final class HolderDirectory {
         block = scanBlock(scan, range);
       }
       block.ranges().forEach(scan.ranges::add);
+      block.spareRanges().forEach(scan.spareRanges::add);
       scan.nextSequence = range.lastSequence() + 1;
     }
+    long first = extent.firstSequence();
+    scan.spareRanges
+        .streamRanges()
+        .filter(range -> range.firstSequence() <= first && first <= range.lastSequence())
+        .forEach(scan.ranges::add);
     if (scan.query.returnPath().isEmpty() || hasScarceRange(scan)) {
       scan.sender.send(
           new RangeFrame.Holdings(
@@ -169,7 +187,10 @@ final class HolderDirectory {
   }
 
   private boolean isOutdated(Block block, StreamRange range, Scan scan) {
-    return context.getAge(block.scannedAt()) > Timing.LEASE_DURATION_MICROS
+    return context.getAge(block.scannedAt())
+            > (block.spareRanges().isEmpty()
+                ? Timing.LEASE_DURATION_MICROS
+                : Timing.REFRESH_INTERVAL_MICROS)
         || block.received() < Math.min(scan.received, range.lastSequence())
         || (block.trimmed() < Math.min(scan.trimmed, range.lastSequence())
             && scan.trimmed >= range.firstSequence());
@@ -177,17 +198,21 @@ final class HolderDirectory {
 
   private Block scanBlock(Scan scan, StreamRange range) {
     Log log = context.getLog();
-    List<StreamRange> stored = new ArrayList<>();
-    log.forEachBatch(range, location -> stored.add(location.getRange()));
+    List<BatchLocation> stored = new ArrayList<>();
+    log.forEachBatch(range, stored::add);
     scan.batchCount += stored.size();
-    RangeSet undamaged = new RangeSet();
-    for (StreamRange batch : stored) {
+    RangeSet kept = new RangeSet();
+    RangeSet spare = new RangeSet();
+    for (BatchLocation batch : stored) {
       if (batch.lastSequence() <= scan.received
           && log.findBatch(batch.stream(), batch.firstSequence()) != null) {
-        undamaged.add(batch);
+        (batch.custodian() || batch.lastSequence() > scan.trimmed ? kept : spare)
+            .add(batch.getRange());
       }
     }
-    Block block = new Block(undamaged.listRanges(), scan.received, scan.trimmed, context.getNow());
+    Block block =
+        new Block(
+            kept.listRanges(), spare.listRanges(), scan.received, scan.trimmed, context.getNow());
     blocks.putLast(range, block);
     if (blocks.size() > MAX_CACHED_BLOCKS) {
       blocks.pollFirstEntry();

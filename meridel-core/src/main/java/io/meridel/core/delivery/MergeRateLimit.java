@@ -56,10 +56,11 @@ final class MergeRateLimit {
     double idleShare = Math.pow(Math.max(0, error) / TARGET_CONGESTION_RATIO, 2);
     double idleGain =
         idleShare * (smallCluster ? SMALL_IDLE_GAIN_PER_SECOND : LARGE_IDLE_GAIN_PER_SECOND);
+    double recentRate = meanCongestionRatio > 1 ? workPerSecond : peakWorkPerSecond;
     double maxLimit =
         smallCluster && error > 0
             ? UNLIMITED_WORK_PER_SECOND
-            : Math.max(INITIAL_WORK_PER_SECOND, (HEADROOM + idleShare) * peakWorkPerSecond);
+            : Math.max(INITIAL_WORK_PER_SECOND, (HEADROOM + idleShare) * recentRate);
     integratedLimit =
         Math.clamp(
             integratedLimit * Math.exp((INTEGRAL_GAIN_PER_SECOND * error + idleGain) * seconds),
