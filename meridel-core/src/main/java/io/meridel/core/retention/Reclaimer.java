@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Reclaimer {
   private static final int MAX_COMPACTIONS = 16;
 
+  /** A step of the floor visits the batches that it passes several times, within one cycle. */
+  private static final int MAX_SEGMENTS_PER_TRIM = 8;
+
   /** Bounds the bytes of a compacted segment and its index that belong to no batch. */
   private static final int SEGMENT_FRAMING_BYTES = 256;
 
@@ -137,7 +140,10 @@ public final class Reclaimer {
       SegmentUsage segment = segments.findCheapCandidate();
       boolean cheap = segment != null;
       if (!cheap) {
-        long requestedBytes = getMissingBytes() + budget.getUnitBytes();
+        long requestedBytes =
+            Math.min(
+                getMissingBytes() + budget.getUnitBytes(),
+                MAX_SEGMENTS_PER_TRIM * log.getSegmentBytes());
         if (trimmer.trim(
             requestedBytes,
             Math.min(limitIndex.getAsLong(), stagingIndex),
