@@ -44,6 +44,14 @@ public interface Subscription {
     return false;
   }
 
+  /**
+   * Returns whether {@link #poll} has no event until a read of spill files ends. {@code callback}
+   * then runs once after that read, in place of any earlier one.
+   */
+  default boolean awaitSpillRead(Runnable callback) {
+    return false;
+  }
+
   /** Returns an upper bound of the size of the batch that {@link #readBatch} would pass. */
   default int estimateBatchBytes(Messages messages) {
     return MessageLimits.MAX_BATCH_BYTES;

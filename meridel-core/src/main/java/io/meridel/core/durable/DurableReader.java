@@ -70,6 +70,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
   private @Nullable Messages polledMessages;
+  private @Nullable Runnable readCallback;
   private boolean readsHistory;
   private boolean loading;
   private boolean unreadable;
@@ -159,6 +160,14 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   @Override
   public boolean isReadingSpillFiles() {
     return journalReader == null;
+  }
+
+  @Override
+  public boolean awaitSpillRead(Runnable callback) {
+    if (loading) {
+      readCallback = callback;
+    }
+    return loading;
   }
 
   @Override
@@ -360,6 +369,11 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
           }
           buffers.completeRead(
               this, closed || result.isEmpty() ? 0 : resultHandler.applyAsLong(result.get()));
+          Runnable waiting = readCallback;
+          readCallback = null;
+          if (waiting != null) {
+            waiting.run();
+          }
           pins.wakeReaders();
         };
     buffers.requestRead(this, () -> files.submitTask(read, callback));

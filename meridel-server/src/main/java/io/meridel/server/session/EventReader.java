@@ -196,6 +196,11 @@ final class EventReader {
     return ended;
   }
 
+  /** See {@link Subscription#awaitSpillRead}. */
+  boolean awaitSpillRead(Runnable callback) {
+    return reloads.isEmpty() && subscription.awaitSpillRead(callback);
+  }
+
   boolean isWaiting() {
     return !waitReason.isEmpty();
   }

@@ -168,6 +168,8 @@ final class SubscriptionHub implements NodeListener {
     } else if (reader.isWaiting()) {
       activeFeeds.remove(feed);
       waitingFeeds.add(feed);
+    } else if (reader.awaitSpillRead(() -> activateFeed(feed))) {
+      activeFeeds.remove(feed);
     } else if (hadTurn) {
       activeFeeds.addLast(feed);
     }
