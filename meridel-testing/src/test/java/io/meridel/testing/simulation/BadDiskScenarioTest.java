@@ -9,8 +9,11 @@ import io.meridel.core.Rule;
 import io.meridel.core.log.BatchLocation;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskException;
+import io.meridel.core.log.Log;
 import io.meridel.core.log.LogInspector;
+import io.meridel.core.node.ProtocolNode;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Ids;
 import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
@@ -77,13 +80,19 @@ class BadDiskScenarioTest {
     SimulatedServer server = scenario.getServer("site1-3");
     publishBudgets(scenario, List.of(server), 2, 2 * SECOND);
     long deliveredCount = server.getStatus().deliveredCount();
+    Log log = ((ProtocolNode) server.getNode()).getParts().context.getLog();
+    String firstSegment = Ids.format(log.listSegments().getFirst().id());
     server.kill();
     List<String> files = new ArrayList<>(listFiles(server, ""));
     files.removeIf(name -> name.endsWith(".segment") || name.endsWith(".tmp"));
     assertThat(files).hasSizeGreaterThan(3);
     for (String file : files) {
       Runnable restore = server.createBackup();
-      List<String> segments = listFiles(server, ".segment");
+      // Earlier files are freed segments that wait for reuse, and a start deletes them.
+      List<String> segments =
+          listFiles(server, ".segment").stream()
+              .filter(name -> name.compareTo(firstSegment) > 0)
+              .toList();
       applyDamage(server, file, damage);
       try {
         server.start();
@@ -91,8 +100,7 @@ class BadDiskScenarioTest {
         scenario.runFor(SECOND / 10);
       } catch (DiskException refusal) {
         assertThat(refusal).hasMessageContaining(file);
-        // Up to four freed segments wait for reuse, and a start deletes them.
-        assertThat(listFiles(server, ".segment")).containsAll(segments.subList(4, segments.size()));
+        assertThat(listFiles(server, ".segment")).containsAll(segments);
       }
       restore.run();
     }
