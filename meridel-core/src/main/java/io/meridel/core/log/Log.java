@@ -155,6 +155,9 @@ public interface Log extends BatchReads, StreamArchive {
   /** Returns the size of all files other than segments and their indexes. */
   long getMetadataBytes();
 
+  /** Returns the part of {@link #getMetadataBytes} that is reserved for the next checkpoint. */
+  long getCheckpointReserveBytes();
+
   /** Returns the space that is reserved for merging runs of producer marks and archived streams. */
   long getMergeSpaceBytes();
 

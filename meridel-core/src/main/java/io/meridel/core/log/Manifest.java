@@ -70,6 +70,10 @@ record Manifest(
         .orElseThrow(() -> new IllegalArgumentException("checkpoint " + id + " is not retained"));
   }
 
+  int getNewestStateBytes() {
+    return checkpoints.isEmpty() ? 0 : checkpoints.getLast().fileBytes();
+  }
+
   List<Run> getNewestRuns() {
     return checkpoints.isEmpty() ? List.of() : checkpoints.getLast().runs();
   }

@@ -217,9 +217,7 @@ final class ManifestStore {
    */
   private Totals computeTotals(long checkpointFileBytes) {
     long metadataBytes =
-        checkpointFileBytes
-            + 2L * file.fileBytes()
-            + (manifest.checkpoints().isEmpty() ? 0 : manifest.checkpoints().getLast().fileBytes());
+        checkpointFileBytes + 2L * file.fileBytes() + manifest.getNewestStateBytes();
     SegmentSummary replaySegment = segmentsById.get(manifest.replayStart().segment());
     return new Totals(
         metadataBytes + segmentBytes - (replaySegment == null ? 0 : replaySegment.fileBytes()),

@@ -339,6 +339,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public long getCheckpointReserveBytes() {
+    return parts.manifests().get().getNewestStateBytes();
+  }
+
+  @Override
   public long getMergeSpaceBytes() {
     return mergeSpace.getReservedBytes();
   }

@@ -315,10 +315,13 @@ public final class Budget {
 
   /**
    * The admission rule. Sends resume once the held backlog of a merge cannot fill the log again.
+   * The reserve for a checkpoint is part of that margin, since no file occupies it.
    */
   private boolean isAtLimit() {
+    long marginBytes =
+        MIN_BACKLOG_UNITS * getUnitBytes() - heldBacklogBytes - log.getCheckpointReserveBytes();
     return full
-        ? getPinnableBytes() <= Math.max(0, MIN_BACKLOG_UNITS * getUnitBytes() - heldBacklogBytes)
+        ? getPinnableBytes() <= Math.max(0, marginBytes)
         : getLastingPinnedBytes() >= getLimitBytes();
   }
 
