@@ -3,7 +3,7 @@ package io.meridel.server.disk;
 import io.meridel.server.config.MemoryLimits;
 
 /**
- * Sizes the cache of recent batches to one second of live traffic, within bounds. A subscriber that
+ * Sizes the cache of recent batches to one second of traffic, within bounds. A subscriber that
  * a burst puts behind the cache needs reads, whose CPU time keeps it behind (journal/bulk-live.md).
  */
 public final class CacheSizer {
@@ -15,6 +15,12 @@ public final class CacheSizer {
 
   /** Halves the size in about 45 s. Growing again costs a page fault for each 4 KiB. */
   private static final double DECAY_PER_SAMPLE = 0.996;
+
+  /**
+   * Backlog counts half in the cache, so this keeps 1.2 s of it. It is fetched about 1 s before its
+   * delivery, and subscribers read it after that (journal/subscribers-in-a-merge.md).
+   */
+  private static final double BULK_WEIGHT = 0.6;
 
   private final long minBytes;
   private final long maxBytes;
@@ -40,7 +46,12 @@ public final class CacheSizer {
     return minBytes;
   }
 
-  /** Takes the total of the appended live bytes, and returns the size of the cache. */
+  /** Returns the weight of appended bytes for {@link #computeCacheBytes}. */
+  public static long weighBytes(long mainBytes, long bulkBytes) {
+    return mainBytes + (long) (BULK_WEIGHT * bulkBytes);
+  }
+
+  /** Takes the total weight of the appended bytes, and returns the size of the cache. */
   public long computeCacheBytes(long appendedBytes, long nowMicros) {
     long elapsedMicros = nowMicros - sampledMicros;
     if (elapsedMicros >= SAMPLE_INTERVAL_MICROS) {

@@ -180,8 +180,10 @@ final class DeliveryQueue {
   }
 
   private long getWindowBytes() {
-    return total.isExhausted()
-        ? MIN_WINDOW_BYTES
-        : Math.clamp(total.getLimit() / WINDOWS_PER_TOTAL, WINDOW_BYTES, MAX_WINDOW_BYTES);
+    return total.isExhausted() ? MIN_WINDOW_BYTES : getFullWindowBytes();
+  }
+
+  long getFullWindowBytes() {
+    return Math.clamp(total.getLimit() / WINDOWS_PER_TOTAL, WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 }

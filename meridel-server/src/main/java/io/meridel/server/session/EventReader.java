@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * on the node's thread.
  */
 final class EventReader {
-  /** Reads complete once in a cycle, so this bounds what a subscriber gets in one. */
-  private static final int MAX_PENDING_BYTES = 8 << 20;
-
   /** The least that an event counts for, which bounds the number of pending ones. */
   private static final int MIN_EVENT_BYTES = 16 << 10;
 
@@ -124,7 +121,7 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (pendingBytes >= (queue.isHistoryScarce() ? MAX_READ_BYTES : MAX_PENDING_BYTES)
+      } else if (pendingBytes >= computeMaxPendingBytes()
           || (mayNeedDisk() && !limits.canRead())) {
         return State.READING;
       }
@@ -244,6 +241,11 @@ final class EventReader {
       waitReason = reason;
       queue.add(new Delivery.Waiting(reason));
     }
+  }
+
+  /** Reads complete once in a cycle, so this bounds what a subscriber gets in one. */
+  private long computeMaxPendingBytes() {
+    return queue.isHistoryScarce() ? MAX_READ_BYTES : queue.getFullWindowBytes();
   }
 
   /** Readers of history share the limit on reads; one that was last served at once skips it. */

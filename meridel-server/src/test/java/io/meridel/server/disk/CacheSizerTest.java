@@ -22,6 +22,16 @@ class CacheSizerTest {
   }
 
   @Test
+  void keepsMoreThanOneSecondOfBacklog() {
+    long bulkBytesPerSecond = 2000 * MIB;
+
+    long cacheBytes = sizer.computeCacheBytes(CacheSizer.weighBytes(0, bulkBytesPerSecond), 1_000_000);
+
+    // Backlog counts half in the cache.
+    assertThat(2 * cacheBytes).isGreaterThan(bulkBytesPerSecond);
+  }
+
+  @Test
   void staysWithinItsShareOfTheMemory() {
     MemoryLimits limits = new MemoryLimits(8, 8192 * MIB, 2048 * MIB);
     assertThat(new CacheSizer(limits).computeCacheBytes(5000 * MIB, 1_000_000))
