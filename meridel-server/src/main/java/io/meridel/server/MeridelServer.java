@@ -310,7 +310,11 @@ public final class MeridelServer implements AutoCloseable {
     loop.addCycleHook(
         () ->
             log.setRecentCacheBytes(
-                cacheSizer.computeCacheBytes(CacheSizer.weighBytes(log.getAppendedMainBytes(), log.getAppendedPosition() - log.getAppendedMainBytes()), loop.getUptimeMicros())));
+                cacheSizer.computeCacheBytes(
+                    CacheSizer.weighBytes(
+                        log.getAppendedMainBytes(),
+                        log.getAppendedPosition() - log.getAppendedMainBytes()),
+                    loop.getUptimeMicros())));
     return log;
   }
 

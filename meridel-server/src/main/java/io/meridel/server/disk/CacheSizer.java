@@ -3,8 +3,8 @@ package io.meridel.server.disk;
 import io.meridel.server.config.MemoryLimits;
 
 /**
- * Sizes the cache of recent batches to one second of traffic, within bounds. A subscriber that
- * a burst puts behind the cache needs reads, whose CPU time keeps it behind (journal/bulk-live.md).
+ * Sizes the cache of recent batches to one second of traffic, within bounds. A subscriber that a
+ * burst puts behind the cache needs reads, whose CPU time keeps it behind (journal/bulk-live.md).
  */
 public final class CacheSizer {
   private static final long SMALL_SERVER_BYTES_PER_CORE = 32L << 20;

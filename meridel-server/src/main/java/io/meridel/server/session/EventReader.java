@@ -121,8 +121,7 @@ final class EventReader {
         return slots.isEmpty() ? State.STOPPED : State.READING;
       } else if (!queue.hasFreeSpace()) {
         return State.QUEUE_FULL;
-      } else if (pendingBytes >= computeMaxPendingBytes()
-          || (mayNeedDisk() && !limits.canRead())) {
+      } else if (pendingBytes >= computeMaxPendingBytes() || (mayNeedDisk() && !limits.canRead())) {
         return State.READING;
       }
       if (!reloads.isEmpty()) {

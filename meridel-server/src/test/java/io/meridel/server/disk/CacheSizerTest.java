@@ -25,7 +25,8 @@ class CacheSizerTest {
   void keepsMoreThanOneSecondOfBacklog() {
     long bulkBytesPerSecond = 2000 * MIB;
 
-    long cacheBytes = sizer.computeCacheBytes(CacheSizer.weighBytes(0, bulkBytesPerSecond), 1_000_000);
+    long cacheBytes =
+        sizer.computeCacheBytes(CacheSizer.weighBytes(0, bulkBytesPerSecond), 1_000_000);
 
     // Backlog counts half in the cache.
     assertThat(2 * cacheBytes).isGreaterThan(bulkBytesPerSecond);
