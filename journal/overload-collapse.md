@@ -50,6 +50,12 @@ We tried to keep an outlier out of a view until that is 5 s old (630214da). With
 views fell from about 0.9 to about 0.5 a second in two seeds. But three to five more servers stayed outside, although they kept up, and a server outside the view gets its streams as
 backlog. That was rejected. A view costs little unless it drops healthy servers, which the earlier handover addresses.
 
+## Ejections in a merge
+
+In the run at 6e1c3744, 10 to 19 servers were ejected at any time of a long merge. Of 147 ejections, 101 hit a server that was in its view and had a mean wait under 25 ms.
+The samples cannot tell whether a lag of 1 s or the storage rate was the reason, so leaders now log it. The rate was compared with the fastest member's, which in a
+burst of ranges is several times the others'. It is now compared with the median's. That has a unit test, and has not run on machines.
+
 ## Wrong guesses
 
 - The messages of three starved hosts were 20 to 60 s late, and we suspected that admission kept their clients there. Those servers admitted almost nothing

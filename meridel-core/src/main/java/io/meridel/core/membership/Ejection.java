@@ -118,12 +118,28 @@ public final class Ejection {
                   ? OutlierDetector.Priority.IN_SYNC
                   : OutlierDetector.Priority.CATCHING_UP));
     }
+    List<OutlierDetector.Sample> unejected =
+        samples.stream().filter(sample -> !detector.isEjected(sample.server())).toList();
     detector.update(samples, context.getNow());
+    unejected.stream()
+        .filter(sample -> detector.isEjected(sample.server()))
+        .forEach(this::logEjection);
     ejected = detector.isEjected(self);
     if ((ejected && detector.isOutlier(self) && !detector.isOverloaded())
         || links.isLeaving(self)) {
       election.requestHandover();
     }
+  }
+
+  private void logEjection(OutlierDetector.Sample sample) {
+    context.logInfo(
+        "ejecting %s, which %s and has a mean wait of %d ms"
+            .formatted(
+                links.getName(sample.server()),
+                sample.lagMicros() == UNBOUNDED_LAG_MICROS
+                    ? "stores backlog too slowly"
+                    : "lags by " + sample.lagMicros() / MILLISECOND + " ms",
+                sample.waitMicros() / MILLISECOND));
   }
 
   private OutlierDetector.Sample createSample(

@@ -10,9 +10,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Finds the stragglers of a membership group: members that store backlog far slower than the
- * fastest one. Members share their site's links, so the cause is the member itself. Delivery lag
- * cannot show a straggler, because it paces its whole view, and its waits miss a slow network.
+ * Finds the stragglers of a membership group: members that store backlog far slower than the median
+ * one. The fastest is no measure, since ranges arrive in bursts. Members share their site's links,
+ * so the cause is the member itself. Delivery lag cannot show a straggler, because it paces its
+ * whole view, and its waits miss a slow network.
  */
 final class StorageRates {
   private static final long SAMPLE_INTERVAL_MICROS = 2 * SECOND;
@@ -32,31 +33,37 @@ final class StorageRates {
       return;
     }
     List<ProgressTable> sampled = members.stream().filter(sampledCounts::containsKey).toList();
-    ProgressTable fastest =
-        sampled.stream().max(Comparator.comparingLong(this::countStored)).orElse(null);
+    ProgressTable median =
+        sampled.stream()
+            .sorted(Comparator.comparingLong(this::countStored))
+            .skip(sampled.size() / 2)
+            .findFirst()
+            .orElse(null);
     stragglers =
-        fastest == null
+        median == null
             ? Set.of()
             : sampled.stream()
-                .filter(member -> isFarBehind(member, fastest))
+                .filter(member -> isFarBehind(member, median))
                 .collect(Collectors.toSet());
     sampledCounts =
         members.stream().collect(Collectors.toMap(member -> member, ProgressTable::getStoredCount));
     sampledAt = now;
   }
 
-  private boolean isFarBehind(ProgressTable member, ProgressTable fastest) {
-    boolean slow = SLOWDOWN_FACTOR * countStored(member) < countStored(fastest);
+  private boolean isFarBehind(ProgressTable member, ProgressTable median) {
+    boolean slow = SLOWDOWN_FACTOR * countStored(member) < countStored(median);
     if (!slow && !isStraggler(member)) {
       return false;
     }
     long missingCount =
         sampledCounts.keySet().stream()
             .mapToLong(other -> countMissing(member, other))
-            .max()
+            .sorted()
+            .skip(sampledCounts.size() / 2)
+            .findFirst()
             .orElse(0);
     return missingCount > countStored(member)
-        && (isStraggler(member) || 2 * missingCount > countStored(fastest));
+        && (isStraggler(member) || 2 * missingCount > countStored(median));
   }
 
   private long countStored(ProgressTable member) {

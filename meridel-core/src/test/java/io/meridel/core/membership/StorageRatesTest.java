@@ -31,6 +31,19 @@ class StorageRatesTest {
     assertThat(isStragglerAfter(6, 1500)).isFalse();
   }
 
+  @Test
+  void burstAtOneMemberMakesNoStragglers() {
+    List<ProgressTable> members = List.of(fastest, member, new ProgressTable());
+    for (int second = 0; second < 6; second++) {
+      now += SECOND;
+      members.forEach(table -> storeMessages(table, 1000));
+      storeMessages(fastest, 4000);
+      rates.update(members, now);
+    }
+
+    assertThat(members).noneMatch(rates::isStraggler);
+  }
+
   private boolean isStragglerAfter(int seconds, long messagesPerSecond) {
     for (int second = 0; second < seconds; second++) {
       now += SECOND;
