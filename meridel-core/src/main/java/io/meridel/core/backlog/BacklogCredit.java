@@ -25,7 +25,13 @@ final class BacklogCredit {
   private static final long MIN_LEAD_MICROS = 800 * MILLISECOND;
 
   /** Also covers the time in which a second holder is asked. */
-  private static final long MAX_LEAD_MICROS = 2 * SECOND;
+  private static final long INITIAL_LEAD_MICROS = 2 * SECOND;
+
+  /** A view waits for each stall of each of its sites that is longer than the lead. */
+  private static final long MAX_LEAD_MICROS = 5 * SECOND;
+
+  /** The part by which the transfer exceeds delivery while the lead grows. */
+  private static final double LEAD_GROWTH = 0.15;
 
   private static final long WRITE_QUEUE_MICROS = 100 * MILLISECOND;
   private static final long STALLED_SYNC_MICROS = 500 * MILLISECOND;
@@ -43,6 +49,7 @@ final class BacklogCredit {
   /** Decays only while requests are open, so that a link that flaps resumes at its full rate. */
   private double peakBytesPerSecond;
 
+  private long leadMicros = INITIAL_LEAD_MICROS;
   private long deliveredBytes;
   private double deliveredBytesPerSecond;
   private double peakDeliveredBytesPerSecond;
@@ -96,6 +103,15 @@ final class BacklogCredit {
         deliveredBytesPerSecond * Math.exp(-(double) elapsedMicros / DELIVERY_TIME_CONSTANT_MICROS)
             + (double) deliveredBytes * SECOND / DELIVERY_TIME_CONSTANT_MICROS;
     deliveredBytes = 0;
+    long leadChangeMicros = (long) (LEAD_GROWTH * elapsedMicros);
+    leadMicros =
+        Math.clamp(
+            leadMicros
+                + (computeBytes(deliveredBytesPerSecond, MAX_LEAD_MICROS) > MIN_LEAD_BYTES
+                    ? leadChangeMicros
+                    : -leadChangeMicros),
+            INITIAL_LEAD_MICROS,
+            MAX_LEAD_MICROS);
     peakDeliveredBytesPerSecond =
         Math.max(deliveredBytesPerSecond, peakDeliveredBytesPerSecond * decay);
   }
@@ -128,7 +144,7 @@ final class BacklogCredit {
    */
   long computeLeadBytes(long cacheBytes) {
     double rate = peakDeliveredBytesPerSecond;
-    long cachedBytes = Math.min(computeBytes(rate, MAX_LEAD_MICROS), cacheBytes * 3 / 4);
+    long cachedBytes = Math.min(computeBytes(rate, leadMicros), cacheBytes * 3 / 4);
     return Math.max(
         Math.max(MIN_LEAD_BYTES, cachedBytes),
         computeBytes(rate, MIN_LEAD_MICROS + 2 * roundTripMicros));

@@ -291,6 +291,7 @@ final class BacklogFetcher {
     // Streams that depend on each other may be reachable only at different times.
     boolean bounded =
         context.isEnabled(Rule.STREAMS_ADVANCE_TOGETHER)
+            && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM)
             && (context.getAge(deliveredAt) < Timing.TRANSFER_TIMEOUT_MICROS
                 || backlogs.values().stream().noneMatch(StreamBacklog::isUnreachable));
     List<StreamBacklog> near =

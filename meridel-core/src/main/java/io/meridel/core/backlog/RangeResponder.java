@@ -28,7 +28,7 @@ final class RangeResponder {
   /** With its other fields, an answer fits a buffer of 1 MiB. */
   private static final int MAX_ANSWER_BYTES = 1000 << 10;
 
-  private static final int MIN_READ_COUNT = 2;
+  private static final int MIN_READ_COUNT = 4;
   private static final int MAX_READ_COUNT = 16;
   private static final long PENDING_INTERVAL_MICROS = SECOND / 2;
 
