@@ -36,10 +36,10 @@ final class BacklogFetcher {
   private static final long DISTANT_STREAM_LEAD_BYTES = 128 << 10;
   private static final long STALL_LOG_INTERVAL_MICROS = 2 * SECOND;
 
-  /** Takes about 1 ms, for which live work waits. */
+  /** An append of up to {@link #BATCHES_PER_TURN} batches counts once. All take about 1 ms. */
   private static final int MAX_APPENDS_PER_CYCLE = 256;
 
-  private static final int APPENDS_PER_TURN = 16;
+  private static final int BATCHES_PER_TURN = 16;
   private static final int MAX_QUERIES_PER_TICK = 2;
 
   private record Turn(double lead, long ticket, StreamBacklog backlog) {}
@@ -199,12 +199,15 @@ final class BacklogFetcher {
       }
       StreamBacklog backlog = appendableBacklogs.removeFirst();
       int turnCount = 0;
-      while (turnCount < APPENDS_PER_TURN
-          && sink.getUnsyncedBytes() < maxUnsyncedBytes
-          && appendNext(backlog)) {
-        turnCount++;
+      while (turnCount < BATCHES_PER_TURN && sink.getUnsyncedBytes() < maxUnsyncedBytes) {
+        int batchCount = appendNext(backlog, maxUnsyncedBytes - sink.getUnsyncedBytes());
+        if (batchCount == 0) {
+          break;
+        }
+        turnCount += batchCount;
+        count += Math.ceilDiv(batchCount, BATCHES_PER_TURN);
       }
-      count += turnCount;
+
       if (turnCount > 0) {
         appendableBacklogs.add(backlog);
       }
@@ -268,16 +271,18 @@ final class BacklogFetcher {
     sink.onCaughtUp(backlog.getStream());
   }
 
-  private boolean appendNext(StreamBacklog backlog) {
+  /** Returns the number of batches that the sink has taken. */
+  private int appendNext(StreamBacklog backlog, long maxBytes) {
     StreamState stream = backlog.getStream();
     RangeBuffer.Entry entry = backlog.findNextBatch(sink.getNextSequence(stream));
-    if (entry == null
-        || !(entry.urgent() || backlog.mayHoldMore())
-        || !sink.offer(stream, entry.batch(), entry.urgent())) {
-      return false;
+    if (entry == null || !(entry.urgent() || backlog.mayHoldMore())) {
+      return 0;
     }
-    services.credit().recordAppend(entry.batch().bytes().size());
-    return true;
+    int batchCount = sink.offer(stream, entry.batches().limitBytes(maxBytes), entry.urgent());
+    if (batchCount > 0) {
+      services.credit().recordAppend(entry.batches().slice(0, batchCount).sumBytes());
+    }
+    return batchCount;
   }
 
   private void logStall(StreamBacklog backlog) {

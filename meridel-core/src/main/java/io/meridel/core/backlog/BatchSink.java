@@ -2,7 +2,7 @@ package io.meridel.core.backlog;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 
 /** What the range fetch needs from the part that stores batches and follows live streams. */
 public interface BatchSink {
@@ -10,10 +10,11 @@ public interface BatchSink {
   long getNextSequence(StreamState stream);
 
   /**
-   * Takes the batch that starts at {@link #getNextSequence}, or returns false if the log has no
-   * space for it yet. Live traffic waits for an {@code urgent} batch.
+   * Takes leading batches of {@code batches}, which start at {@link #getNextSequence}. Returns
+   * their number, which is 0 if the log has no space yet. Live traffic waits for {@code urgent}
+   * batches.
    */
-  boolean offer(StreamState stream, Batch batch, boolean urgent);
+  int offer(StreamState stream, Batches batches, boolean urgent);
 
   /** Returns the bytes that {@link #offer} has passed to the log, and that are not durable. */
   long getUnsyncedBytes();

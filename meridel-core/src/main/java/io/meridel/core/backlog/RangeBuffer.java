@@ -2,9 +2,8 @@ package io.meridel.core.backlog;
 
 import io.meridel.core.stream.RangeSet;
 import io.meridel.core.stream.StreamRange;
-import io.meridel.wire.Batch;
-import java.util.ArrayList;
-import java.util.List;
+import io.meridel.wire.Batches;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * <b>covered</b> if the batch that starts there is in this buffer, or if no batch starts there.
  */
 final class RangeBuffer {
-  /** Live traffic waits for an {@code urgent} batch. */
-  record Entry(Batch batch, long lastSequence, boolean urgent) {}
+  /** Live traffic waits for {@code urgent} batches. */
+  record Entry(Batches batches, boolean urgent) {}
 
   private final long stream;
+
+  /** Disjoint entries by their first sequence number. */
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+
   private final RangeSet covered = new RangeSet();
   private long byteCount;
 
@@ -30,17 +32,20 @@ final class RangeBuffer {
     return byteCount;
   }
 
-  /** Retains those of the consecutive {@code batches} that are new and above {@code received}. */
-  void add(long fromSequence, List<Batch> batches, long received, boolean urgent) {
-    for (Batch batch : batches) {
-      long firstSequence = batch.header().firstSequence();
-      Entry entry = new Entry(batch, batch.header().computeLastSequence(), urgent);
-      if (firstSequence > received && entries.putIfAbsent(firstSequence, entry) == null) {
-        batch.bytes().retain();
-        byteCount += batch.bytes().size();
+  /** Retains those of {@code batches} that are new and start above {@code received}. */
+  void add(long fromSequence, Batches batches, long received, boolean urgent) {
+    for (int index = batches.countStartingUpTo(received); index < batches.size(); ) {
+      long firstSequence = batches.getFirstSequence(index);
+      Entry present = findContaining(firstSequence);
+      if (present != null) {
+        index = batches.countStartingUpTo(present.batches().getLastSequence());
+      } else {
+        int endIndex = batches.countStartingUpTo(findNextStart(firstSequence) - 1);
+        addEntry(new Entry(batches.slice(index, endIndex), urgent));
+        index = endIndex;
       }
     }
-    cover(Math.max(fromSequence, received + 1), batches.getLast().header().computeLastSequence());
+    cover(Math.max(fromSequence, received + 1), batches.getLastSequence());
   }
 
   /** Notes that the buffer has every batch that starts in {@code first..last}. */
@@ -57,35 +62,67 @@ final class RangeBuffer {
 
   /** Returns the start of the first batch above {@code sequence}, or {@link Long#MAX_VALUE}. */
   long findNextStart(long sequence) {
-    Long start = entries.higherKey(sequence);
-    return start == null ? Long.MAX_VALUE : start;
+    Entry entry = findFrom(sequence + 1);
+    return entry == null ? Long.MAX_VALUE : entry.batches().getFirstSequence();
   }
 
+  /** Returns the batch that starts at {@code firstSequence}, with those that arrived behind it. */
   @Nullable Entry find(long firstSequence) {
-    return entries.get(firstSequence);
+    Entry entry = findFrom(firstSequence);
+    return entry != null && entry.batches().getFirstSequence() == firstSequence ? entry : null;
   }
 
-  /** Returns the borrowed batches that start in the covered {@code first..last}. */
-  List<Batch> listBatches(long first, long last, long maxBytes) {
-    List<Batch> batches = new ArrayList<>();
-    long remainingBytes = maxBytes;
-    for (Entry entry : entries.subMap(first, true, last, true).values()) {
-      if (!batches.isEmpty() && remainingBytes < entry.batch().bytes().size()) {
-        break;
-      }
-      batches.add(entry.batch());
-      remainingBytes -= entry.batch().bytes().size();
-    }
-    return batches;
+  /** Lends the first batches that start in the covered {@code first..last}, or returns null. */
+  @Nullable Batches findBatches(long first, long last, long maxBytes) {
+    Entry entry = findFrom(first);
+    int count = entry == null ? 0 : entry.batches().countStartingUpTo(last);
+    return entry == null || count == 0
+        ? null
+        : entry.batches().slice(0, count).limitBytes(maxBytes);
   }
 
   /** Releases the batches that start at or before {@code sequence}. */
   void dropPrefix(long sequence) {
     while (!entries.isEmpty() && entries.firstKey() <= sequence) {
-      Batch batch = entries.pollFirstEntry().getValue().batch();
-      byteCount -= batch.bytes().size();
-      batch.bytes().release();
+      Entry entry = entries.pollFirstEntry().getValue();
+      Entry remainder = sliceAfter(entry, sequence);
+      if (remainder != null) {
+        addEntry(remainder);
+      }
+      byteCount -= entry.batches().sumBytes();
+      entry.batches().release();
     }
     covered.remove(new StreamRange(stream, 1, sequence));
+  }
+
+  private void addEntry(Entry entry) {
+    entry.batches().retain();
+    byteCount += entry.batches().sumBytes();
+    entries.put(entry.batches().getFirstSequence(), entry);
+  }
+
+  private @Nullable Entry findContaining(long sequence) {
+    Map.Entry<Long, Entry> floor = entries.floorEntry(sequence);
+    return floor != null && floor.getValue().batches().getLastSequence() >= sequence
+        ? floor.getValue()
+        : null;
+  }
+
+  /**
+   * Returns the first batch that starts at or after {@code sequence}, and the rest of its entry.
+   */
+  private @Nullable Entry findFrom(long sequence) {
+    Entry containing = findContaining(sequence);
+    Entry remainder = containing == null ? null : sliceAfter(containing, sequence - 1);
+    Map.Entry<Long, Entry> higher = remainder == null ? entries.higherEntry(sequence) : null;
+    return higher == null ? remainder : higher.getValue();
+  }
+
+  private static @Nullable Entry sliceAfter(Entry entry, long sequence) {
+    Batches batches = entry.batches();
+    int index = batches.countStartingUpTo(sequence);
+    return index == batches.size()
+        ? null
+        : new Entry(batches.slice(index, batches.size()), entry.urgent());
   }
 }

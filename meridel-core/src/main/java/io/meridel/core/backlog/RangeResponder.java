@@ -9,6 +9,7 @@ import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 import io.meridel.wire.peer.RangeFrame;
 import io.meridel.wire.peer.RangeFrame.Outcome;
 import java.util.ArrayList;
@@ -226,8 +227,8 @@ final class RangeResponder {
     if (last < next) {
       return false;
     }
-    List<Batch> batches = backlog.getBuffer().listBatches(next, last, computeAnswerBytes(range));
-    if (batches.isEmpty()) {
+    Batches batches = backlog.getBuffer().findBatches(next, last, computeAnswerBytes(range));
+    if (batches == null) {
       range.skipTo(last + 1);
     } else {
       budget.recordSend(range.sendBatches(batches, backlog.getTransfers().getPathDelayMicros()));
@@ -260,7 +261,7 @@ final class RangeResponder {
       directory.invalidate(range.getStream().getId(), range.getNextSequence());
       end(range, Outcome.MISSING);
     } else {
-      budget.recordSend(range.sendBatches(batches, 0));
+      budget.recordSend(range.sendBatches(new Batches(batches), 0));
       advance(range);
     }
   }

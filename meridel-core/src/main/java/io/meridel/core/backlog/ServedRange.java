@@ -2,11 +2,9 @@ package io.meridel.core.backlog;
 
 import io.meridel.core.link.Peer;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
 import io.meridel.wire.Batches;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RangeFrame;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,14 +91,14 @@ final class ServedRange {
    * Sends consecutive batches that reach {@link #getNextSequence}, except for a first one that
    * starts before it. Returns the bytes that it sent.
    */
-  long sendBatches(List<Batch> batches, long delayMicros) {
+  long sendBatches(Batches batches, long delayMicros) {
     long previousBytes = sentBytes;
-    int firstIndex = batches.getFirst().header().firstSequence() < nextSequence ? 1 : 0;
-    nextSequence = batches.getLast().header().computeLastSequence() + 1;
+    int firstIndex = batches.countStartingUpTo(nextSequence - 1);
+    nextSequence = batches.getLastSequence() + 1;
+
     if (firstIndex < batches.size()) {
       long fromSequence = request.extent().firstSequence() + answeredCount;
-      sendAnswer(
-          fromSequence, delayMicros, new Batches(batches.subList(firstIndex, batches.size())));
+      sendAnswer(fromSequence, delayMicros, batches.slice(firstIndex, batches.size()));
       answeredCount += nextSequence - fromSequence;
     }
     return sentBytes - previousBytes;

@@ -9,7 +9,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RangeFrame;
@@ -171,11 +171,11 @@ final class StreamTransfers {
 
   /** Buffers the batches of an answer. {@code request} is null if that is no longer open. */
   void onAnswer(Peer sender, RangeFrame.Answer answer, @Nullable OpenRequest request) {
-    List<Batch> batches = answer.batches().list();
-    long byteCount = answer.batches().sumBytes();
-    long last = batches.getLast().header().computeLastSequence();
-    meter.recordAnswer(
-        byteCount, last - batches.getFirst().header().firstSequence() + 1, batches.size());
+    Batches batches = answer.batches();
+    long byteCount = batches.sumBytes();
+    long last = batches.getLastSequence();
+    meter.recordAnswer(byteCount, last - batches.getFirstSequence() + 1, batches.size());
+
     long bufferedBytes = buffer.getByteCount();
     buffer.add(
         answer.fromSequence(),

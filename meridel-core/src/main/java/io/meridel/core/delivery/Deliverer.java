@@ -9,8 +9,8 @@ import io.meridel.core.stream.MessageCounts;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
-import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
@@ -92,17 +92,20 @@ public final class Deliverer {
     this.changes = streams.openChangeFeed();
   }
 
-  /** Queues the next batch of its stream. */
-  public void add(StreamState stream, Batch batch, boolean backlog) {
-    grantPolicy.recordBatch(stream, batch.header().firstSequence(), batch.bytes().size());
-    getQueue(stream)
-        .add(
-            new HeldQueue.Entry(
-                batch.header(),
-                stream.getReceived(),
-                batch.bytes().size(),
-                context.getNow(),
-                backlog));
+  /** Queues the batches that end the received prefix of {@code stream}. */
+  public void add(StreamState stream, Batches batches, boolean backlog) {
+    grantPolicy.recordBatches(stream, batches);
+    HeldQueue queue = getQueue(stream);
+    for (int index = 0; index < batches.size(); index++) {
+      queue.add(
+          new HeldQueue.Entry(
+              batches.getHeader(index),
+              batches.getFirstSequence(index),
+              batches.getLastSequence(index),
+              batches.getLength(index),
+              context.getNow(),
+              backlog));
+    }
   }
 
   /** Queues the batches that were held when the server stopped. */

@@ -6,6 +6,7 @@ import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.subscription.Subscriptions;
 import io.meridel.core.view.CurrentView;
+import io.meridel.wire.Batches;
 import io.meridel.wire.WorkCounter;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -58,10 +59,17 @@ public final class GrantPolicy {
     this.view = view;
   }
 
-  /** Notes the batch that ends the received prefix of {@code stream}. */
-  void recordBatch(StreamState stream, long firstSequence, int length) {
+  /** Notes the batches that end the received prefix of {@code stream}. */
+  void recordBatches(StreamState stream, Batches batches) {
     StreamGrant streamGrant = getStreamGrant(stream);
-    streamGrant.getIndex().addBatch(firstSequence, stream.getReceived(), length);
+    for (int index = 0; index < batches.size(); index++) {
+      streamGrant
+          .getIndex()
+          .addBatch(
+              batches.getFirstSequence(index),
+              batches.getLastSequence(index),
+              batches.getLength(index));
+    }
     if (!stream.isSideStream()) {
       activeGrants.add(streamGrant);
     }

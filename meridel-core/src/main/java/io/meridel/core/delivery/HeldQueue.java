@@ -18,16 +18,25 @@ import org.jspecify.annotations.Nullable;
  * of a backlog depend on each other and would all wait for each read.
  */
 final class HeldQueue {
-  private static final int MAX_CACHED_HEADERS = 1024;
+  private static final int MIN_CACHED_HEADERS = 1024;
   private static final int HEADERS_PER_READ = 128;
+
+  /** A log with a larger cache keeps more headers in memory anyway. */
+  private static final int CACHE_BYTES_PER_HEADER = 128 << 10;
 
   /** A received batch. {@code backlog} is whether it came as backlog rather than live traffic. */
   record Entry(
-      BatchHeader header, long lastSequence, int length, long receivedAt, boolean backlog) {}
+      BatchHeader header,
+      long firstSequence,
+      long lastSequence,
+      int length,
+      long receivedAt,
+      boolean backlog) {}
 
   private final StreamState stream;
   private final Log log;
   private final Runnable onHeadersRead;
+  private final long maxHeaderCount;
 
   /** The next batches to deliver, without a gap. */
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -51,6 +60,8 @@ final class HeldQueue {
     this.onHeadersRead = onHeadersRead;
     this.stream = stream;
     this.log = log;
+    this.maxHeaderCount =
+        Math.max(MIN_CACHED_HEADERS, log.getBacklogCacheBytes() / CACHE_BYTES_PER_HEADER);
   }
 
   StreamState getStream() {
@@ -137,7 +148,7 @@ final class HeldQueue {
     do {
       moveAdjacentTailEntries();
     } while (removeDeliveredEntry());
-    if (!reading && entries.size() <= MAX_CACHED_HEADERS - HEADERS_PER_READ) {
+    if (!reading && entries.size() <= maxHeaderCount - HEADERS_PER_READ) {
       readHeaders();
     }
     return entries.peek();
@@ -153,7 +164,7 @@ final class HeldQueue {
 
   private void moveAdjacentTailEntries() {
     while (!tailEntries.isEmpty()
-        && entries.size() < MAX_CACHED_HEADERS
+        && entries.size() < maxHeaderCount
         && getGapEnd() <= getGapStart()) {
       entries.add(tailEntries.remove());
     }
@@ -168,9 +179,7 @@ final class HeldQueue {
 
   /** Returns the sequence number after the batches whose headers are not in memory. */
   private long getGapEnd() {
-    return tailEntries.isEmpty()
-        ? stream.getReceived() + 1
-        : tailEntries.element().header().firstSequence();
+    return tailEntries.isEmpty() ? stream.getReceived() + 1 : tailEntries.element().firstSequence();
   }
 
   private void readHeaders() {
@@ -198,7 +207,12 @@ final class HeldQueue {
             if (location.lastSequence() >= getGapStart()) {
               entries.add(
                   new Entry(
-                      headers.get(index), location.lastSequence(), location.length(), 0, true));
+                      headers.get(index),
+                      location.firstSequence(),
+                      location.lastSequence(),
+                      location.length(),
+                      0,
+                      true));
             }
           }
           onHeadersRead.run();

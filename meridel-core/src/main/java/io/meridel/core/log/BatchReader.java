@@ -266,6 +266,7 @@ final class BatchReader {
   }
 
   private static long weigh(Batch batch) {
-    return (long) batch.bytes().size() + RecentBatches.estimateHeapBytes(batch);
+    return (long) batch.bytes().size()
+        + RecentBatches.estimateHeapBytes(1, batch.header().runs().size());
   }
 }

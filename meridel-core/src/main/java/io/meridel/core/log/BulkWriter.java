@@ -1,12 +1,14 @@
 package io.meridel.core.log;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,18 @@ final class BulkWriter {
   /** 0 until bulk segments may be written. */
   private long nextSegment;
 
-  private record Pending(Batch batch, Runnable onAppended) {}
+  /** Owns a reference to {@code batches}. */
+  private record Pending(Batches batches, int recordBytes, Consumer<Batches> onAppended) {
+    static Pending retain(Batches batches, Consumer<Batches> onAppended) {
+      int recordBytes = 0;
+      for (int index = 0; index < batches.size(); index++) {
+        RecordAppender.requireValidLength(batches.getLength(index));
+        recordBytes += computeRecordBytes(batches, index);
+      }
+      batches.retain();
+      return new Pending(batches, recordBytes, onAppended);
+    }
+  }
 
   /** Consecutive batches of the queue. Without a segment they go to the main segments. */
   private static final class Write {
@@ -60,8 +73,8 @@ final class BulkWriter {
     int capacity;
     boolean finished;
 
-    List<Batch> listBatches() {
-      return pending.stream().map(Pending::batch).toList();
+    List<Batches> listBatches() {
+      return pending.stream().map(Pending::batches).toList();
     }
   }
 
@@ -97,11 +110,11 @@ final class BulkWriter {
     return queuedBytes + extraCapacityBytes;
   }
 
-  void add(Batch batch, Runnable onAppended) {
-    batch.bytes().retain();
-    queue.add(new Pending(batch, onAppended));
-    unassignedBytes += computeRecordBytes(batch);
-    queuedBytes += computeRecordBytes(batch);
+  void add(Batches batches, Consumer<Batches> onAppended) {
+    Pending pending = Pending.retain(batches, onAppended);
+    queue.add(pending);
+    unassignedBytes += pending.recordBytes();
+    queuedBytes += pending.recordBytes();
   }
 
   /** Starts whatever writes can start now. */
@@ -142,14 +155,14 @@ final class BulkWriter {
     writes.stream()
         .filter(write -> write.finished || write.segment == null)
         .forEach(write -> queue.addAll(write.pending));
-    queue.forEach(pending -> pending.batch().bytes().release());
+    queue.forEach(pending -> pending.batches().release());
     queue.clear();
     writes.clear();
   }
 
   private void startBulkWrite(int maxWriteBytes) {
     int segmentBytes = allocator.getSegmentBytes();
-    int firstBytes = computeRecordBytes(queue.element().batch());
+    int firstBytes = computeRecordBytes(queue.element().batches(), 0);
     while (!idleSegments.isEmpty()
         && firstBytes > segmentBytes - idleSegments.element().endOffset) {
       closeSegment(idleSegments.remove());
@@ -201,14 +214,43 @@ final class BulkWriter {
   /** Takes at least one batch. */
   private Write takeBatches(int maxBytes) {
     Write write = new Write();
-    do {
-      write.recordBytes += computeRecordBytes(queue.element().batch());
-      write.pending.add(queue.remove());
-    } while (!queue.isEmpty()
-        && write.recordBytes + computeRecordBytes(queue.element().batch()) <= maxBytes);
+    while (!queue.isEmpty()) {
+      int count = countFittingBatches(queue.element(), maxBytes - write.recordBytes);
+      if (count == 0 && !write.pending.isEmpty()) {
+        break;
+      }
+      Pending taken = removeFirstBatches(Math.max(1, count));
+      write.recordBytes += taken.recordBytes();
+      write.pending.add(taken);
+    }
+
     unassignedBytes -= write.recordBytes;
     writes.add(write);
     return write;
+  }
+
+  private static int countFittingBatches(Pending pending, int maxBytes) {
+    if (pending.recordBytes() <= maxBytes) {
+      return pending.batches().size();
+    }
+    int count = 0;
+    for (int byteCount = computeRecordBytes(pending.batches(), 0); byteCount <= maxBytes; ) {
+      byteCount += computeRecordBytes(pending.batches(), ++count);
+    }
+    return count;
+  }
+
+  /** Removes {@code count} batches of the queue's first element. */
+  private Pending removeFirstBatches(int count) {
+    Pending first = queue.remove();
+    Batches batches = first.batches();
+    if (count == batches.size()) {
+      return first;
+    }
+    queue.addFirst(Pending.retain(batches.slice(count, batches.size()), first.onAppended()));
+    Pending removed = Pending.retain(batches.slice(0, count), first.onAppended());
+    batches.release();
+    return removed;
   }
 
   private void finishWrite(Write finished) {
@@ -219,15 +261,15 @@ final class BulkWriter {
       extraCapacityBytes -= write.extraCapacityBytes;
       OpenSegment segment = write.segment;
       if (segment == null) {
-        write.listBatches().forEach(appender::appendBatch);
+        write.listBatches().forEach(batches -> batches.toList().forEach(appender::appendBatch));
       } else {
         segment.capacity = write.capacity;
         appender.appendBulkCommit(segment, write.listBatches());
         idleSegments.add(segment);
       }
       for (Pending pending : write.pending) {
-        pending.onAppended().run();
-        pending.batch().bytes().release();
+        pending.onAppended().accept(pending.batches());
+        pending.batches().release();
       }
     }
     startWork();
@@ -252,8 +294,8 @@ final class BulkWriter {
     return Math.ceilDiv(value, multiple) * multiple;
   }
 
-  private static int computeRecordBytes(Batch batch) {
-    return RecordHeader.computeRecordBytes(batch.bytes().size());
+  private static int computeRecordBytes(Batches batches, int index) {
+    return RecordHeader.computeRecordBytes(batches.getLength(index));
   }
 
   /**
@@ -268,7 +310,7 @@ final class BulkWriter {
       int startOffset,
       int capacity,
       long requiredFreeBytes,
-      List<Batch> batches) {
+      List<Batches> contents) {
     /** Returns the synced file. After {@link DiskFullException} the segment is as it was. */
     Disk.Output run(Disk disk) {
       if (requiredFreeBytes > 0 && disk.getFreeBytes() < requiredFreeBytes) {
@@ -277,6 +319,7 @@ final class BulkWriter {
       }
       Disk.Output output = existing == null ? createFile(disk) : existing;
       output.allocate(capacity);
+      List<Batch> batches = contents.stream().flatMap(part -> part.toList().stream()).toList();
       List<ByteBuffer> buffers = new ArrayList<>(3 * batches.size() + 1);
       if (existing == null) {
         buffers.add(RecordHeader.createOpen(0).encode(file, 0));
@@ -287,7 +330,7 @@ final class BulkWriter {
         buffers.add(header.encode(file, offset));
         buffers.add(batch.bytes().getView());
         buffers.add(header.getPadding());
-        offset += computeRecordBytes(batch);
+        offset += RecordHeader.computeRecordBytes(batch.bytes().size());
       }
       output.append(existing == null ? 0 : startOffset, buffers);
       output.sync();

@@ -4,6 +4,7 @@ import io.meridel.core.stream.StreamArchive;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
@@ -39,11 +40,11 @@ public interface Log extends BatchReads, StreamArchive {
   long appendBatch(Batch batch);
 
   /**
-   * Queues a batch of backlog, which other threads write to a bulk segment after the next {@link
-   * #commit}. {@code onAppended} runs later, in the order of the calls. The batch is then in the
-   * log as after {@link #appendBatch}, and until then it only takes space.
+   * Queues backlog, which other threads write to bulk segments after the next {@link #commit}.
+   * {@code onAppended} gets the batches later, in one or more parts and in the order of the calls.
+   * They are then in the log as after {@link #appendBatch}, and until then they only take space.
    */
-  void appendBacklog(Batch batch, Runnable onAppended);
+  void appendBacklog(Batches batches, Consumer<Batches> onAppended);
 
   /** Returns the size of the batches for which {@link #appendBacklog} has not yet called back. */
   long getQueuedBacklogBytes();

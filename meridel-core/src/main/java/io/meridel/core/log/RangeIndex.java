@@ -164,11 +164,18 @@ final class RangeIndex<T> {
     }
   }
 
-  /** Indexes {@code location} so that a later copy in the same kind of segment comes first. */
+  /** Returns a priority with which a later copy in the same kind of segment comes first. */
+  static long computePriority(BatchLocation location) {
+    return location.segment() << 30 | location.offset();
+  }
+
   static void addBatch(RangeIndex<BatchLocation> index, BatchLocation location) {
-    long priority = location.segment() << 30 | location.offset();
     index.add(
-        location.stream(), location.firstSequence(), location.lastSequence(), priority, location);
+        location.stream(),
+        location.firstSequence(),
+        location.lastSequence(),
+        computePriority(location),
+        location);
   }
 
   void add(long stream, long first, long last, long priority, T value) {

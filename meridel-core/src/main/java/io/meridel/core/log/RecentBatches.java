@@ -1,6 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 import io.meridel.wire.ProducerRuns;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,7 +35,20 @@ final class RecentBatches {
   private long heapBytes;
 
   private record Entry(
-      BatchLocation location, Batch batch, long position, long priority, int heapBytes) {}
+      BatchExtent extent,
+      Batches batches,
+      long segment,
+      long position,
+      long priority,
+      long heapBytes) {
+    int findIndex(long sequence) {
+      return batches.countStartingUpTo(sequence) - 1;
+    }
+
+    BatchLocation findLocation(long sequence) {
+      return extent.locations().get(findIndex(sequence));
+    }
+  }
 
   RecentBatches(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -46,22 +60,25 @@ final class RecentBatches {
     this.maxBytes = maxBytes;
   }
 
-  static int estimateHeapBytes(Batch batch) {
-    return HEADER_HEAP_BYTES + ProducerRuns.HEAP_BYTES_PER_RUN * batch.header().runs().size();
+  static long estimateHeapBytes(int batchCount, long runCount) {
+    return (long) HEADER_HEAP_BYTES * batchCount + ProducerRuns.HEAP_BYTES_PER_RUN * runCount;
   }
 
-  /** Caches a batch that is in its file once the log is written up to {@code position}. */
-  void add(BatchLocation location, Batch batch, long position) {
-    batch.bytes().retain();
-    Entry entry = new Entry(location, batch, position, addedCount++, estimateHeapBytes(batch));
+  /** Caches batches that are in their file once the log is written up to {@code position}. */
+  void add(BatchExtent extent, Batches batches, long position) {
+    batches.retain();
+    long entryHeapBytes = estimateHeapBytes(batches.size(), batches.estimateRunCount());
+    Entry entry =
+        new Entry(
+            extent, batches, extent.getFirst().segment(), position, addedCount++, entryHeapBytes);
     entries.add(entry);
     index.add(
-        location.stream(),
-        location.firstSequence(),
-        location.lastSequence(),
+        batches.getStream(),
+        batches.getFirstSequence(),
+        batches.getLastSequence(),
         entry.priority(),
         entry);
-    countsBySegment.computeIfAbsent(location.segment(), _ -> new int[1])[0]++;
+    countsBySegment.computeIfAbsent(entry.segment(), _ -> new int[1])[0]++;
     addWeight(entry, 1);
   }
 
@@ -77,11 +94,16 @@ final class RecentBatches {
   @Nullable BatchLocation findLocation(
       long stream, long sequence, Predicate<BatchLocation> filter) {
     return index.find(
-        stream, sequence, entry -> filter.test(entry.location()) ? entry.location() : null);
+        stream,
+        sequence,
+        entry -> {
+          BatchLocation location = entry.findLocation(sequence);
+          return filter.test(location) ? location : null;
+        });
   }
 
   @Nullable Batch findBatch(long stream, long sequence) {
-    return index.find(stream, sequence, Entry::batch);
+    return index.find(stream, sequence, entry -> entry.batches().get(entry.findIndex(sequence)));
   }
 
   @Nullable Batch findBatch(BatchLocation location) {
@@ -89,16 +111,16 @@ final class RecentBatches {
         location.stream(),
         location.firstSequence(),
         entry ->
-            entry.location().segment() == location.segment()
-                    && entry.location().offset() == location.offset()
-                ? entry.batch()
+            entry.segment() == location.segment()
+                    && entry.findLocation(location.firstSequence()).offset() == location.offset()
+                ? entry.batches().get(entry.findIndex(location.firstSequence()))
                 : null);
   }
 
   /** Drops the batches of a segment whose file is replaced or freed. */
   void removeSegment(long segment) {
     if (countsBySegment.containsKey(segment)) {
-      Predicate<Entry> inSegment = entry -> entry.location().segment() == segment;
+      Predicate<Entry> inSegment = entry -> entry.segment() == segment;
       entries.stream().filter(inSegment).forEach(this::discard);
       entries.removeIf(inSegment);
     }
@@ -110,17 +132,16 @@ final class RecentBatches {
   }
 
   private void discard(Entry entry) {
-    BatchLocation location = entry.location();
-    index.remove(location.stream(), location.firstSequence(), entry.priority());
-    countsBySegment.computeIfPresent(
-        location.segment(), (_, count) -> --count[0] == 0 ? null : count);
+    Batches batches = entry.batches();
+    index.remove(batches.getStream(), batches.getFirstSequence(), entry.priority());
+    countsBySegment.computeIfPresent(entry.segment(), (_, count) -> --count[0] == 0 ? null : count);
     addWeight(entry, -1);
-    entry.batch().bytes().release();
+    batches.release();
   }
 
   private void addWeight(Entry entry, long sign) {
-    int divisor = entry.location().isInBulkSegment() ? BULK_DISCOUNT_FACTOR : 1;
-    byteCount += sign * ((entry.location().length() + entry.heapBytes()) / divisor);
+    int divisor = FileNames.isBulk(entry.segment()) ? BULK_DISCOUNT_FACTOR : 1;
+    byteCount += sign * ((entry.batches().sumBytes() + entry.heapBytes()) / divisor);
     heapBytes += sign * (entry.heapBytes() / divisor);
   }
 }

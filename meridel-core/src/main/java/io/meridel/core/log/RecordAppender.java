@@ -1,7 +1,7 @@
 package io.meridel.core.log;
 
 import io.meridel.wire.Batch;
-import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import java.util.List;
 
 /** Gives each new record its offset, indexes it, and queues it for the next group commit. */
@@ -38,7 +38,7 @@ final class RecordAppender {
     OpenSegment segment = tail.getActive();
     int offset = segment.endOffset;
     long position = committer.append(segment, new GroupCommitter.BatchPayload(batch), recordBytes);
-    indexBatch(segment, offset, batch, position);
+    indexBatches(segment, offset, Batches.of(batch), position);
     return position;
   }
 
@@ -50,12 +50,11 @@ final class RecordAppender {
         tail.getActive(), new GroupCommitter.JournalPayload(indexed), recordBytes);
   }
 
-  /** Adds the synced {@code batches}, which follow the end of the bulk {@code segment}. */
-  void appendBulkCommit(OpenSegment segment, List<Batch> batches) {
+  /** Adds the synced {@code contents}, which follow the end of the bulk {@code segment}. */
+  void appendBulkCommit(OpenSegment segment, List<Batches> contents) {
     int offset = segment.endOffset;
-    for (Batch batch : batches) {
-      indexBatch(segment, offset, batch, 0);
-      offset += RecordHeader.computeRecordBytes(batch.bytes().size());
+    for (Batches batches : contents) {
+      offset = indexBatches(segment, offset, batches, 0);
     }
     GroupCommitter.BulkPayload commit =
         new GroupCommitter.BulkPayload(segment.getId(), offset, offset - segment.endOffset);
@@ -65,22 +64,31 @@ final class RecordAppender {
     growthListener.run();
   }
 
-  /** Indexes the record at {@code offset}, which is in its file from {@code position} on. */
-  private void indexBatch(OpenSegment segment, int offset, Batch batch, long position) {
-    BatchHeader header = batch.header();
-    BatchLocation location =
-        new BatchLocation(
-            header.stream(),
-            header.firstSequence(),
-            header.computeLastSequence(),
-            segment.getId(),
-            offset + RecordHeader.BYTES,
-            batch.bytes().size(),
-            header.custodians().contains(parts.indexFiles().serverId()));
-    tail.addBatch(segment, location);
-    recent.add(location, batch, position);
+  /**
+   * Indexes the adjacent records from {@code startOffset} on, which are in their file from {@code
+   * position} on. Returns the offset after them.
+   */
+  private int indexBatches(OpenSegment segment, int startOffset, Batches batches, long position) {
+    BatchLocation[] locations = new BatchLocation[batches.size()];
+    int offset = startOffset;
+    for (int index = 0; index < locations.length; index++) {
+      locations[index] =
+          new BatchLocation(
+              batches.getStream(),
+              batches.getFirstSequence(index),
+              batches.getLastSequence(index),
+              segment.getId(),
+              offset + RecordHeader.BYTES,
+              batches.getLength(index),
+              batches.hasCustodian(index, parts.indexFiles().serverId()));
+      offset += locations[index].getRecordBytes();
+    }
+    BatchExtent extent = new BatchExtent(List.of(locations));
+    tail.addExtent(segment, extent);
+    recent.add(extent, batches, position);
     recent.evict(committer.getWrittenPosition());
-    observer.onBatchAppended(location);
+    extent.locations().forEach(observer::onBatchAppended);
+    return offset;
   }
 
   static void requireValidLength(int length) {

@@ -215,7 +215,7 @@ final class Recovery {
 
   private void replayBatch(OpenSegment segment, ScannedRecord record) {
     BatchLocation location = record.toLocation(segment.getId(), parts.indexFiles().serverId());
-    parts.tail().addBatch(segment, location);
+    parts.tail().addExtent(segment, new BatchExtent(List.of(location)));
     if (!record.intact()) {
       parts.catalog().markDamaged(location);
     }

@@ -3,6 +3,7 @@ package io.meridel.core.log;
 import io.meridel.core.stream.StreamRange;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
@@ -127,9 +128,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void appendBacklog(Batch batch, Runnable onAppended) {
-    RecordAppender.requireValidLength(batch.bytes().size());
-    bulkWriter.add(batch, onAppended);
+  public void appendBacklog(Batches batches, Consumer<Batches> onAppended) {
+    bulkWriter.add(batches, onAppended);
   }
 
   @Override

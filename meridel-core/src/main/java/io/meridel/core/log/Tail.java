@@ -21,7 +21,7 @@ final class Tail {
   /** The main segments, of which the last is active, and then the bulk segments. */
   private final NavigableMap<Long, OpenSegment> segments = new TreeMap<>();
 
-  private final RangeIndex<BatchLocation> batches = new RangeIndex<>();
+  private final RangeIndex<BatchExtent> extents = new RangeIndex<>();
   private final List<@Nullable JournalRecord> journal = new ArrayList<>();
   private long firstJournalIndex;
   private @Nullable OpenSegment active;
@@ -124,11 +124,19 @@ final class Tail {
     addSegment(segment);
   }
 
-  void addBatch(OpenSegment segment, BatchLocation location) {
-    RangeIndex.addBatch(batches, location);
-    segment.content.batches().add(location);
-    segment.streams.merge(location.stream(), location.getRange(), StreamRange::extend);
-    countRecord(location.length(), 0);
+  void addExtent(OpenSegment segment, BatchExtent extent) {
+    StreamRange range = extent.getRange();
+    extents.add(
+        range.stream(),
+        range.firstSequence(),
+        range.lastSequence(),
+        RangeIndex.computePriority(extent.getFirst()),
+        extent);
+    segment.streams.merge(range.stream(), range, StreamRange::extend);
+    for (BatchLocation location : extent.locations()) {
+      segment.content.batches().add(location);
+      countRecord(location.length(), 0);
+    }
   }
 
   /** Adds the record with index {@link #getJournalEnd}. Null stands for a damaged one. */
@@ -157,17 +165,18 @@ final class Tail {
 
   @Nullable BatchLocation findBatch(
       long stream, long sequence, RangeIndex.Resolver<BatchLocation, BatchLocation> filter) {
-    return batches.find(stream, sequence, filter);
+    return extents.find(stream, sequence, extent -> filter.resolve(extent.findBatch(sequence)));
   }
 
   void forEachBatch(StreamRange range, Consumer<BatchLocation> visitor) {
-    batches.forEachIntersecting(range, visitor);
+    extents.forEachIntersecting(range, extent -> extent.forEachBatch(range, visitor));
   }
 
   List<BatchLocation> listBatches(long segment) {
-    return batches
+    return extents
         .streamValues()
-        .filter(location -> location.segment() == segment)
+        .filter(extent -> extent.getFirst().segment() == segment)
+        .flatMap(extent -> extent.locations().stream())
         .sorted(Comparator.comparingLong(BatchLocation::offset))
         .toList();
   }
@@ -203,8 +212,9 @@ final class Tail {
         Objects.requireNonNull(segments.get(slice.segment())).manifestBytes = slice.fileBytes();
       }
     }
-    batches.removeIf(
-        location -> location.offset() < endOffsets.getOrDefault(location.segment(), 0));
+    extents.removeIf(
+        extent ->
+            extent.getFirst().offset() < endOffsets.getOrDefault(extent.getFirst().segment(), 0));
     journal.subList(0, (int) (end.journalIndex() - firstJournalIndex)).clear();
     firstJournalIndex = end.journalIndex();
     capturedIndexBytes -= capture.indexBytes();

@@ -6,7 +6,6 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.runtime.Timing;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
@@ -239,9 +238,9 @@ final class FetchRequest {
     return session != null && stream.getReceived() + 1 >= session.missingSequence;
   }
 
-  /** Notes an appended batch, from any sender. */
-  void recordAppend(Batch batch) {
-    appendedBytes += batch.bytes().size();
+  /** Notes appended batches, from any sender. */
+  void recordAppend(int byteCount) {
+    appendedBytes += byteCount;
     appendedAt = context.getNow();
     lostSessionCount = 0;
     retryCount = 0;

@@ -171,8 +171,8 @@ final class Fetcher implements InventorySender.Upstreams {
     while (request.getReorderBuffer().pollNext(gate.getNextSequence(stream), receiver)) {}
   }
 
-  void recordAppend(StreamFetch fetch, Batch batch, boolean isBacklog) {
-    fetch.recordAppend(batch, isBacklog);
+  void recordAppend(StreamFetch fetch, int byteCount, boolean isBacklog) {
+    fetch.recordAppend(byteCount, isBacklog);
     if ((fetch.isLive() && liveFetches.add(fetch)) || fetch.getRequest().isExhausted()) {
       changedFetches.add(fetch);
     }

@@ -8,7 +8,6 @@ import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.view.CurrentView;
-import io.meridel.wire.Batch;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
@@ -89,8 +88,8 @@ final class ReplicationSender {
     advance(session);
   }
 
-  void onAppended(StreamState stream, Batch batch, boolean backlog) {
-    StreamSessions entry = getSessions(stream, batch.header().firstSequence() - 1);
+  void onAppended(StreamState stream, long firstSequence, boolean backlog) {
+    StreamSessions entry = getSessions(stream, firstSequence - 1);
     if (backlog) {
       entry.backlogSequence = stream.getReceived();
     }

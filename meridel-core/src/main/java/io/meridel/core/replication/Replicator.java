@@ -16,6 +16,7 @@ import io.meridel.core.stream.StreamTable;
 import io.meridel.core.view.CurrentView;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
@@ -325,7 +326,7 @@ public final class Replicator {
   /** Takes the next batch of {@code stream}. Returns false if neither log nor memory has space. */
   private boolean receive(StreamState stream, ReserveGate.Arrival arrival) {
     BatchHeader header = arrival.batch().header();
-    requestDependencies(header);
+    requestDependencies(header.dependencies(), header.sideStream());
     if (!gate.hasWaiting(stream) && gate.isAdmissible(stream, arrival)) {
       admit(stream, arrival);
       return true;
@@ -342,31 +343,30 @@ public final class Replicator {
 
   private void append(StreamState stream, ReserveGate.Arrival arrival) {
     context.getLog().appendBatch(arrival.batch());
-    onAppended(stream, arrival);
+    onAppended(stream, Batches.of(arrival.batch()), arrival.backlog());
   }
 
-  /** Notes the next batch of {@code stream}, which is now in the log. */
-  private void onAppended(StreamState stream, ReserveGate.Arrival arrival) {
-    Batch batch = arrival.batch();
-    BatchHeader header = batch.header();
-    long lastSequence = header.computeLastSequence();
-    int backlogBytes = arrival.backlog() ? batch.bytes().size() : 0;
-    stream.describe(header);
+  /** Notes the next batches of {@code stream}, which are now in the log. */
+  private void onAppended(StreamState stream, Batches batches, boolean isBacklog) {
+    long lastSequence = batches.getLastSequence();
+    int backlogBytes = isBacklog ? batches.sumBytes() : 0;
+    if (batches.getFirstSequence() == 1) {
+      stream.describe(batches.getHeader(0));
+    }
+    stream.describe(batches.getHeader(batches.size() - 1));
     streams.advanceReceived(stream, lastSequence);
     StreamFetch fetch = fetcher.activate(stream);
-    deliverer.add(stream, batch, arrival.backlog() && !fetch.wasLiveRecently());
-    replicationSender.onAppended(stream, batch, arrival.backlog());
+    deliverer.add(stream, batches, isBacklog && !fetch.wasLiveRecently());
+    replicationSender.onAppended(stream, batches.getFirstSequence(), isBacklog);
     backlog.onAppended(stream);
     inventorySender.assignVersion(stream);
     // Backlog follows a heal, after which this server may be another site's only source.
-    if (fetcher.isIdle(stream)
-        || (arrival.backlog() && fetch.getRequest().getIdleDuration() > SECOND)) {
+    if (fetcher.isIdle(stream) || (isBacklog && fetch.getRequest().getIdleDuration() > SECOND)) {
       inventorySender.announce(stream, !fetch.getRequest().hasLocalParent(), true);
     }
-    fetcher.recordAppend(fetch, batch, arrival.backlog());
-    boolean custodian =
-        header.custodians().contains(context.getSelfId())
-            && (!arrival.backlog() || lastSequence > stream.getCommitted());
+    fetcher.recordAppend(fetch, batches.sumBytes(), isBacklog);
+    boolean custodian = namesSelfAbove(batches, isBacklog ? stream.getCommitted() : 0);
+
     unsyncedBacklogBytes += backlogBytes;
     syncQueue.runWhenDurable(
         () -> {
@@ -380,24 +380,34 @@ public final class Replicator {
         });
   }
 
-  private void requestDependencies(BatchHeader header) {
+  /** Returns whether a batch that ends above {@code sequence} names this server as a custodian. */
+  private boolean namesSelfAbove(Batches batches, long sequence) {
+    for (int index = batches.size() - 1;
+        index >= 0 && batches.getLastSequence(index) > sequence;
+        index--) {
+      if (batches.hasCustodian(index, context.getSelfId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void requestDependencies(Frontier dependencies, boolean sideStream) {
     // A side stream's dependencies come from a client and may not exist.
-    if (header.sideStream()) {
+    if (sideStream) {
       return;
     }
-    header
-        .dependencies()
-        .forEach(
-            (id, sequence) -> {
-              StreamState dependency = streams.get(id);
+    dependencies.forEach(
+        (id, sequence) -> {
+          StreamState dependency = streams.get(id);
 
-              // A shared stream depends only on what some server had delivered or acknowledged.
-              fetcher.request(dependency, sequence);
-              dependency.advanceCommitted(sequence);
-              if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
-                dependency.advanceCopied(sequence, false);
-              }
-            });
+          // A shared stream depends only on what some server had delivered or acknowledged.
+          fetcher.request(dependency, sequence);
+          dependency.advanceCommitted(sequence);
+          if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
+            dependency.advanceCopied(sequence, false);
+          }
+        });
   }
 
   private void requestAwaited(long id, long sequence) {
@@ -439,28 +449,33 @@ public final class Replicator {
     }
 
     @Override
-    public boolean offer(StreamState stream, Batch batch, boolean urgent) {
-      ReserveGate.Arrival arrival = new ReserveGate.Arrival(batch, !urgent);
-      if (urgent || gate.hasWaiting(stream) || !gate.isAdmissible(stream, arrival)) {
-        return !queuedSequences.containsKey(stream) && receive(stream, arrival);
+    public int offer(StreamState stream, Batches batches, boolean urgent) {
+      if (!urgent && !gate.hasWaiting(stream) && gate.admitAll(stream, batches)) {
+        appendBacklog(stream, batches);
+        return batches.size();
       }
-      BatchHeader header = batch.header();
-      long lastSequence = header.computeLastSequence();
-      requestDependencies(header);
+      ReserveGate.Arrival arrival = new ReserveGate.Arrival(batches.get(0), !urgent);
+      if (urgent || gate.hasWaiting(stream) || !gate.isAdmissible(stream, arrival)) {
+        return !queuedSequences.containsKey(stream) && receive(stream, arrival) ? 1 : 0;
+      }
       gate.recordAdmission(stream, arrival);
-      queuedSequences.put(stream, lastSequence);
-      context
-          .getLog()
-          .appendBacklog(
-              batch,
-              () -> {
-                queuedSequences.remove(stream, lastSequence);
-                // A pushed copy, a baseline or damage may have moved the received prefix.
-                if (header.firstSequence() == stream.getReceived() + 1) {
-                  onAppended(stream, arrival);
-                }
-              });
-      return true;
+      appendBacklog(stream, Batches.of(arrival.batch()));
+      return 1;
+    }
+
+    private void appendBacklog(StreamState stream, Batches batches) {
+      requestDependencies(batches.getDependencies(), batches.getHeader(0).sideStream());
+      queuedSequences.put(stream, batches.getLastSequence());
+      context.getLog().appendBacklog(batches, appended -> onBacklogAppended(stream, appended));
+    }
+
+    private void onBacklogAppended(StreamState stream, Batches batches) {
+      queuedSequences.remove(stream, batches.getLastSequence());
+      // A pushed copy, a baseline or damage may have moved the received prefix.
+      int index = batches.countStartingUpTo(stream.getReceived());
+      if (index < batches.size() && batches.getFirstSequence(index) == stream.getReceived() + 1) {
+        onAppended(stream, batches.slice(index, batches.size()), true);
+      }
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.SharedBuffer;
 import java.util.ArrayDeque;
@@ -123,7 +124,10 @@ public final class ReserveGate {
     return isAdmissible(stream, arrival.batch().header(), arrival.batch().bytes().size())
         && (!isBacklog(arrival)
             || (!backlogAdmission.isWaitingForSubscriber(stream)
-                && (backlogAdmission.hasSpace(stream, arrival.batch())
+                && (backlogAdmission.hasSpace(
+                        stream,
+                        arrival.batch().bytes().size(),
+                        arrival.batch().header().sideStream())
                     || !context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM))));
   }
 
@@ -139,6 +143,28 @@ public final class ReserveGate {
         && (budget.canPin(length, header.controlRecords())
             || !context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY)
             || canDecline(stream, header));
+  }
+
+  /**
+   * Admits all of the backlog {@code batches} if the log is so far from its limit that no header
+   * could change the decision. Otherwise returns false, and each batch needs {@link #isAdmissible}.
+   */
+  boolean admitAll(StreamState stream, Batches batches) {
+    if (!budget.canHoldAndPin(batches.sumBytes())
+        || backlogAdmission.isWaitingForSubscriber(stream)
+        || !backlogAdmission.hasSpace(
+            stream, batches.sumBytes(), batches.getHeader(0).sideStream())) {
+      return false;
+    }
+    backlogAdmission.recordAdmission(stream);
+    for (int index = 0; index < batches.size(); index++) {
+      if (batches.hasCustodian(index, context.getSelfId())) {
+        custody.recordArrival(
+            new StreamRange(
+                stream.getId(), batches.getFirstSequence(index), batches.getLastSequence(index)));
+      }
+    }
+    return true;
   }
 
   /** Notes a batch that is about to be appended. */

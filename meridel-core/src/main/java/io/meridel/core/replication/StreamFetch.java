@@ -7,7 +7,6 @@ import io.meridel.core.link.Links;
 import io.meridel.core.link.Peer;
 import io.meridel.core.runtime.Context;
 import io.meridel.core.stream.StreamState;
-import io.meridel.wire.Batch;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
 import java.util.Objects;
@@ -191,14 +190,14 @@ final class StreamFetch {
     route = Route.NONE;
   }
 
-  void recordAppend(Batch batch, boolean isBacklog) {
+  void recordAppend(int byteCount, boolean isBacklog) {
     // A side stream is live only if it is delivered as it arrives.
     if (!isBacklog
         && !isFetchingRanges()
         && (!stream.isSideStream() || stream.getDeliveryAppended() > 0)) {
       liveAppendedAt = context.getNow();
     }
-    request.recordAppend(batch);
+    request.recordAppend(byteCount);
     activeAt = context.getNow();
   }
 

@@ -3,7 +3,6 @@ package io.meridel.core.retention;
 import io.meridel.core.stream.StreamChanges;
 import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
-import io.meridel.wire.Batch;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.ToDoubleBiFunction;
@@ -43,10 +42,12 @@ public final class BacklogAdmission {
     this.streamChanges = streams.openChangeFeed();
   }
 
-  /** Returns whether {@code batch}, the next one of {@code stream}, fits the space for backlog. */
-  public boolean hasSpace(StreamState stream, Batch batch) {
-    return watermarks.hasBacklogSpace(batch.bytes().size())
-        && ((batch.header().sideStream() && budget.canHoldBatch())
+  /**
+   * Returns whether the next {@code byteCount} bytes of {@code stream} fit the space for backlog.
+   */
+  public boolean hasSpace(StreamState stream, int byteCount, boolean sideStream) {
+    return watermarks.hasBacklogSpace(byteCount)
+        && ((sideStream && budget.canHoldBatch())
             || heldBytes.applyAsLong(stream) < computeShareBytes(stream));
   }
 

@@ -173,6 +173,17 @@ public final class Budget {
     return !log.isDiskFull() && getHeldBytes() < getPinnableBytes();
   }
 
+  /**
+   * Returns whether {@link #canHoldBatch}, {@link #canPin} and {@link #hasFreeSpace} hold until
+   * batches of {@code byteCount} in all are appended. A record header is smaller than any batch.
+   */
+  public boolean canHoldAndPin(long byteCount) {
+    long recordBytes = 2 * byteCount;
+    return !log.isDiskFull()
+        && getHeldBytes() + 2 * recordBytes + encodingBytes < getPinnableBytes()
+        && getFreeBytes() > recordBytes;
+  }
+
   /** Returns the backlog that all streams together may store ahead of its delivery. */
   public long getHeldBacklogLimitBytes() {
     return Math.max(MIN_BACKLOG_UNITS * getUnitBytes(), (getPinnableBytes() + getHeldBytes()) / 4);

@@ -90,7 +90,8 @@ class HeldQueueTest {
     for (int count = 0; count < batchCount; count++) {
       long sequence = stream.getReceived() + 1;
       streams.advanceReceived(stream, sequence);
-      queue.add(new HeldQueue.Entry(createHeader(sequence), sequence, BATCH_BYTES, 1, false));
+      queue.add(
+          new HeldQueue.Entry(createHeader(sequence), sequence, sequence, BATCH_BYTES, 1, false));
     }
   }
 

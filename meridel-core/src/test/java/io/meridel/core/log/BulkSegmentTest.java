@@ -8,6 +8,7 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Ids;
+import io.meridel.wire.Batches;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -212,9 +213,11 @@ final class BulkSegmentTest {
   }
 
   private void queueBacklog(int batchCount) {
-    LongStream.range(nextSequence, nextSequence + batchCount)
-        .mapToObj(sequence -> LogFixture.createBatch(STREAM, sequence, 1, BODY_BYTES))
-        .forEach(batch -> fixture.log.appendBacklog(batch, () -> {}));
+    List<Batch> batches =
+        LongStream.range(nextSequence, nextSequence + batchCount)
+            .mapToObj(sequence -> LogFixture.createBatch(STREAM, sequence, 1, BODY_BYTES))
+            .toList();
+    fixture.log.appendBacklog(new Batches(batches), _ -> {});
     nextSequence += batchCount;
   }
 

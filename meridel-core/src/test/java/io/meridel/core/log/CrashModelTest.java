@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -126,25 +127,31 @@ final class CrashModelTest {
   }
 
   private void appendBatch() {
-    Batch batch = createBatch();
+    Batch batch = createBatch(1 + random.nextInt(3));
     appended.add(new Appended(batch, null, 0, fixture.log.appendBatch(batch)));
   }
 
   /** Some bursts are large enough for parallel writes. */
   private void appendBacklog() {
-    for (int count = random.nextInt(10) == 0 ? 30 : 1; count > 0; count--) {
-      Batch batch = createBatch();
-      queuedBacklog.add(batch);
+    for (int remaining = random.nextInt(10) == 0 ? 30 : 1; remaining > 0; ) {
+      long stream = 1 + random.nextInt(3);
+      List<Batch> batches = new ArrayList<>();
+      for (int count = 1 + random.nextInt(remaining); count > 0; count--) {
+        batches.add(createBatch(stream));
+      }
+      remaining -= batches.size();
+      queuedBacklog.addAll(batches);
       fixture.log.appendBacklog(
-          batch,
-          () -> {
-            assertThat(queuedBacklog.remove()).isSameAs(batch);
-            appended.add(new Appended(batch, null, 0, fixture.log.getAppendedPosition()));
-          });
+          new Batches(batches), part -> part.toList().forEach(this::onBacklogAppended));
     }
   }
 
-  private Batch createBatch() {
+  private void onBacklogAppended(Batch batch) {
+    assertThat(queuedBacklog.remove()).isSameAs(batch);
+    appended.add(new Appended(batch, null, 0, fixture.log.getAppendedPosition()));
+  }
+
+  private Batch createBatch(long stream) {
     // Equal sizes put new record headers over old batches of reused files.
     int bodyBytes =
         switch (random.nextInt(40)) {
@@ -153,7 +160,7 @@ final class CrashModelTest {
           default -> 1_000;
         };
     int count = 1 + random.nextInt(3);
-    Batch batch = LogFixture.createBatch(1 + random.nextInt(3), nextSequence, count, bodyBytes);
+    Batch batch = LogFixture.createBatch(stream, nextSequence, count, bodyBytes);
     nextSequence += count;
     return batch;
   }

@@ -3,6 +3,7 @@ package io.meridel.core.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.log.LogFixture;
+import io.meridel.wire.Batches;
 import org.junit.jupiter.api.Test;
 
 final class QueuedBacklogBudgetTest {
@@ -16,7 +17,7 @@ final class QueuedBacklogBudgetTest {
 
     for (long sequence = 1; fixture.log.getQueuedBacklogBytes() <= pinnableBytes / 2; sequence++) {
       assertThat(budget.canHoldBatch()).isTrue();
-      fixture.log.appendBacklog(LogFixture.createBatch(1, sequence, 1, 1_000), () -> {});
+      fixture.log.appendBacklog(Batches.of(LogFixture.createBatch(1, sequence, 1, 1_000)), _ -> {});
     }
 
     assertThat(budget.canHoldBatch()).isFalse();

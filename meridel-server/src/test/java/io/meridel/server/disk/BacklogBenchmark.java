@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.meridel.core.log.Log;
 import io.meridel.core.log.SegmentInfo;
 import io.meridel.wire.Batch;
+import io.meridel.wire.Batches;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ final class BacklogBenchmark {
       int offset = (int) (++sequence % (ring.capacity() / BATCH_BYTES)) * BATCH_BYTES;
       Batch batch = FileLogFixture.createBatch(1, sequence, ring.slice(offset, BATCH_BYTES));
       if (bulk) {
-        log.appendBacklog(batch, () -> {});
+        log.appendBacklog(Batches.of(batch), _ -> {});
       } else {
         log.appendBatch(batch);
       }

@@ -98,7 +98,7 @@ public final class SimulatedNetwork {
       return List.of(frame);
     }
     List<PeerFrame> frames = new ArrayList<>(List.of(frame));
-    for (Batch batch : answer.batches().list()) {
+    for (Batch batch : answer.batches().toList()) {
       frames.add(new ReplicationFrame.Transfer(answer.requestId(), batch));
     }
     return frames;

@@ -11,6 +11,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.server.disk.FileDisk;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
+import io.meridel.wire.Batches;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
@@ -127,7 +128,7 @@ final class ObservedServer implements AutoCloseable {
     parts.streams.advanceReceived(stream, lastSequence);
     stream.advanceAcknowledged(lastSequence);
     stream.advanceCopied(lastSequence, true);
-    parts.deliverer.add(stream, batch, false);
+    parts.deliverer.add(stream, Batches.of(batch), false);
     parts.syncQueue.runWhenDurable(() -> stream.advanceDurable(lastSequence));
   }
 }

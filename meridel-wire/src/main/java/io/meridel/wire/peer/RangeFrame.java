@@ -65,20 +65,14 @@ public sealed interface RangeFrame extends PeerFrame {
   @Tag(201)
   record Answer(long requestId, long fromSequence, long delayMicros, Batches batches)
       implements RangeFrame, Unordered {
-    public Answer {
-      if (batches.list().isEmpty()) {
-        throw new IllegalArgumentException(
-            "batches of request " + requestId + " must not be empty");
-      }
-    }
 
     public long getStream() {
-      return batches.list().get(0).header().stream();
+      return batches.getStream();
     }
 
     @Override
     public SharedBuffer getAttachment() {
-      return batches.list().get(0).bytes();
+      return batches.get(0).bytes();
     }
 
     @Override
