@@ -18,6 +18,9 @@ public final class ProducerRuns extends AbstractList<ProducerRun> implements Ran
   /** The usual encoding of a run, and its entry in the index. */
   public static final int HEAP_BYTES_PER_RUN = 24;
 
+  /** The elements that {@link #decodeTo} writes for a run. */
+  public static final int DECODED_FIELD_COUNT = 4;
+
   private static final int ID_BYTES = 2 * Long.BYTES;
   private static final int MIN_ENCODED_RUN_BYTES = ID_BYTES + 2;
   private static final VarHandle LONG_VIEW =
@@ -143,6 +146,28 @@ public final class ProducerRuns extends AbstractList<ProducerRun> implements Ran
 
   public Cursor createCursor() {
     return new Cursor(encoded, firstRunOffset);
+  }
+
+  /**
+   * Writes the high and low half of the producer id, the first sequence number and the count of
+   * each run to {@code target}.
+   */
+  public void decodeTo(long[] target) {
+    int offset = firstRunOffset;
+    for (int index = 0; index < runCount * DECODED_FIELD_COUNT; ) {
+      target[index++] = (long) LONG_VIEW.get(encoded, offset);
+      target[index++] = (long) LONG_VIEW.get(encoded, offset + Long.BYTES);
+      offset += ID_BYTES;
+      for (int field = 0; field < 2; field++) {
+        byte next = encoded[offset++];
+        long value = next & 0x7FL;
+        for (int shift = 7; next < 0; shift += 7) {
+          next = encoded[offset++];
+          value |= (next & 0x7FL) << shift;
+        }
+        target[index++] = value;
+      }
+    }
   }
 
   @Override

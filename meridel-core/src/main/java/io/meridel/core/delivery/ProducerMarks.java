@@ -3,6 +3,7 @@ package io.meridel.core.delivery;
 import io.meridel.core.log.Log;
 import io.meridel.core.stream.MessageCounts;
 import io.meridel.wire.NamedIds;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.ProducerRuns;
 import java.util.ArrayList;
@@ -27,30 +28,28 @@ final class ProducerMarks {
    */
   List<Integer> raiseMarks(List<ProducerRun> producerRuns) {
     ProducerRuns runs = ProducerRuns.copyOf(producerRuns);
-    log.prefetchProducerMarks(runs);
-    ProducerRuns.Cursor run = runs.createCursor();
-
     List<Integer> duplicateCounts = List.of();
-    for (int index = 0; run.advance(); index++) {
-      long firstSequence = run.getFirstSequence();
-      int count = run.getCount();
-      long low = run.getProducerLow();
-      long mark;
-      if (NamedIds.hasNameTag(low)) {
-        mark = namedMarks.raiseMark(run.createRun());
-      } else {
-        mark = log.raiseProducerMark(run.getProducerHigh(), low, firstSequence + count - 1);
-        if (mark + 1 < firstSequence) {
-          counts.addGap(run.createRun().producer(), mark + 1, firstSequence - 1);
-        }
-      }
+    for (int index = log.extendProducerMarks(runs); index < runs.size(); index++) {
+      ProducerRun run = runs.get(index);
+      long firstSequence = run.firstSequence();
+      long mark =
+          NamedIds.hasNameTag(run.producer().low()) ? namedMarks.raiseMark(run) : raiseMark(run);
+
       if (mark >= firstSequence) {
         if (duplicateCounts.isEmpty()) {
           duplicateCounts = new ArrayList<>(Collections.nCopies(producerRuns.size(), 0));
         }
-        duplicateCounts.set(index, (int) Math.min(count, mark - firstSequence + 1));
+        duplicateCounts.set(index, (int) Math.min(run.count(), mark - firstSequence + 1));
       }
     }
     return duplicateCounts;
+  }
+
+  /** Returns the previous mark. */
+  private long raiseMark(ProducerRun run) {
+    ProducerId producer = run.producer();
+    long mark = log.raiseProducerMark(producer.high(), producer.low(), run.getLastSequence());
+    counts.addGap(producer, mark + 1, run.firstSequence() - 1);
+    return mark;
   }
 }

@@ -106,8 +106,11 @@ public interface Log extends BatchReads, StreamArchive {
    */
   long raiseProducerMark(long high, long low, long sequence);
 
-  /** Loads the marks of {@code runs} into the processor's cache. */
-  void prefetchProducerMarks(ProducerRuns runs);
+  /**
+   * Raises the marks of the leading {@code runs} that are unnamed and directly follow their
+   * producer's mark, as nearly all do. Returns the number of these runs.
+   */
+  int extendProducerMarks(ProducerRuns runs);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */
   default long getProducerMark(ProducerId producer) {

@@ -1,5 +1,6 @@
 package io.meridel.core.log;
 
+import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
 import java.util.ArrayDeque;
@@ -23,13 +24,23 @@ final class MarkTable {
   private static final int FIELD_COUNT = 3;
   private static final int MIN_CAPACITY = 8;
   private static final int SLOTS_PER_ENTRY = 4;
-  private static final int MAX_PREFETCHED_RUNS = 512;
+  private static final int RUN_FIELD_COUNT = ProducerRuns.DECODED_FIELD_COUNT;
+  private static final int FIRST_SEQUENCE = 2;
+  private static final int COUNT = 3;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final RunTable<ProducerId, Long> runs;
   private final long hashSeed;
   private final int cachedMarkCount;
-  private final int[] prefetchedSlots = new int[MAX_PREFETCHED_RUNS];
+
+  /** The runs of the last batch, and for each the index of the entry that its hash selects. */
+  private long[] decodedRuns = new long[0];
+
+  private int[] candidates = new int[0];
+
+  /** Keeps the compiler from removing the loads of {@link #findCandidates}. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
 
   /** Copies of the changed entries, for each checkpoint in progress. */
   private final Deque<long[]> captures = new ArrayDeque<>();
@@ -59,38 +70,75 @@ final class MarkTable {
 
   /** Raises a mark to at least {@code sequence}, and returns the previous one. */
   long raiseMark(long high, long low, long sequence) {
-    int index = slots[findSlot(high, low)] - 1;
-    if (index < 0) {
-      index = loadMark(high, low);
-    }
+    int index = findOrLoadEntry(high, low);
     long previous = entries[index * FIELD_COUNT + MARK];
     if (sequence > previous) {
-      entries[index * FIELD_COUNT + MARK] = sequence;
-      if (!dirtyEntries.get(index)) {
-        dirtyEntries.set(index);
-        dirtyCount++;
-      }
+      setMark(index, sequence);
     }
     return previous;
   }
 
+  /** See {@link Log#extendProducerMarks}. */
+  int extendMarks(ProducerRuns producerRuns) {
+    int runCount = producerRuns.size();
+    if (runCount > candidates.length) {
+      candidates = new int[2 * runCount];
+      decodedRuns = new long[candidates.length * RUN_FIELD_COUNT];
+    }
+    long[] decoded = decodedRuns;
+    producerRuns.decodeTo(decoded);
+    findCandidates(runCount);
+    for (int run = 0; run < runCount; run++) {
+      long high = decoded[run * RUN_FIELD_COUNT + HIGH];
+      long low = decoded[run * RUN_FIELD_COUNT + LOW];
+      if (NamedIds.hasNameTag(low)) {
+        return run;
+      }
+      int index = candidates[run];
+      if (index >= size
+          || entries[index * FIELD_COUNT + HIGH] != high
+          || entries[index * FIELD_COUNT + LOW] != low) {
+        index = findOrLoadEntry(high, low);
+      }
+      long mark = entries[index * FIELD_COUNT + MARK];
+      if (decoded[run * RUN_FIELD_COUNT + FIRST_SEQUENCE] != mark + 1) {
+        return run;
+      }
+      setMark(index, mark + decoded[run * RUN_FIELD_COUNT + COUNT]);
+    }
+    return runCount;
+  }
+
   /**
-   * Loads the slots of {@code producerRuns}, and then their entries. No branch depends on these
-   * loads, so their cache misses overlap, which those of successive lookups do not.
+   * Loads the slots of the decoded runs, and then their entries. No branch depends on these loads,
+   * so their cache misses overlap, which those of successive lookups do not.
    */
-  void prefetchMarks(ProducerRuns producerRuns) {
-    int count = 0;
-    ProducerRuns.Cursor run = producerRuns.createCursor();
-    while (count < prefetchedSlots.length && size > 0 && run.advance()) {
-      prefetchedSlots[count++] = hashId(run.getProducerHigh(), run.getProducerLow());
+  private void findCandidates(int runCount) {
+    for (int run = 0; run < runCount; run++) {
+      int slot =
+          hashId(
+              decodedRuns[run * RUN_FIELD_COUNT + HIGH], decodedRuns[run * RUN_FIELD_COUNT + LOW]);
+      candidates[run] = Math.max(0, slots[slot] - 1);
     }
-    for (int index = 0; index < count; index++) {
-      prefetchedSlots[index] = Math.max(0, slots[prefetchedSlots[index]] - 1) * FIELD_COUNT;
+    long sum = 0;
+    for (int run = 0; run < runCount && size > 0; run++) {
+      sum +=
+          entries[candidates[run] * FIELD_COUNT + HIGH]
+              + entries[candidates[run] * FIELD_COUNT + MARK];
     }
-    for (int index = 0; index < count; index++) {
-      int offset = prefetchedSlots[index];
-      // The store keeps the compiler from removing the loads.
-      prefetchedSlots[index] = (int) (entries[offset + HIGH] + entries[offset + MARK]);
+    loadedSum = sum;
+  }
+
+  private int findOrLoadEntry(long high, long low) {
+    int index = slots[findSlot(high, low)] - 1;
+    return index < 0 ? loadMark(high, low) : index;
+  }
+
+  private void setMark(int index, long sequence) {
+    entries[index * FIELD_COUNT + MARK] = sequence;
+    if (!dirtyEntries.get(index)) {
+      dirtyEntries.set(index);
+      dirtyCount++;
     }
   }
 

@@ -252,8 +252,8 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
-  public void prefetchProducerMarks(ProducerRuns runs) {
-    tables.getMarks().prefetchMarks(runs);
+  public int extendProducerMarks(ProducerRuns runs) {
+    return tables.getMarks().extendMarks(runs);
   }
 
   @Override

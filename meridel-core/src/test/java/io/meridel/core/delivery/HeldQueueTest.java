@@ -114,6 +114,7 @@ class HeldQueueTest {
   private @Nullable Object invokeLog(Method method, Object[] arguments) {
     return switch (method.getName()) {
       case "readArchivedStream" -> new byte[0];
+      case "getBacklogCacheBytes" -> 0L;
       case "findBatch" ->
           new BatchLocation(
               STREAM_ID, (long) arguments[1], (long) arguments[1], 1, 0, BATCH_BYTES, false);
