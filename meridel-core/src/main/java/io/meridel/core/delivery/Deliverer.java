@@ -35,7 +35,7 @@ public final class Deliverer {
   /**
    * The backlog that one cycle delivers, in runs. It takes about 1 ms, for which live work waits.
    */
-  private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 4096;
+  private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 16_384;
 
   /** The fixed cost of a batch, in runs. */
   private static final int RUNS_PER_BATCH = 16;
