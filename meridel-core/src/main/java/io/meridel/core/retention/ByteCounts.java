@@ -47,12 +47,13 @@ final class ByteCounts {
     readableBytes += readable ? byteCount : 0;
   }
 
-  void subtract(ByteCounts other) {
+  /** Adds {@code other}, or subtracts it if {@code sign} is -1. */
+  void addAll(ByteCounts other, int sign) {
     for (int index = 0; index < NEED_COUNT; index++) {
-      bytesByNeed[index] -= other.bytesByNeed[index];
+      bytesByNeed[index] += sign * other.bytesByNeed[index];
     }
-    totalBytes -= other.totalBytes;
-    batchCount -= other.batchCount;
-    readableBytes -= other.readableBytes;
+    totalBytes += sign * other.totalBytes;
+    batchCount += sign * other.batchCount;
+    readableBytes += sign * other.readableBytes;
   }
 }

@@ -22,6 +22,9 @@ public final class HistoryTrimmer {
   private final HistoryLeases leases;
   private boolean trimming;
 
+  /** The mean over the last step that the bisection has accepted, or 0. */
+  private double bytesPerRecord;
+
   public HistoryTrimmer(
       Journal journal,
       HistoryFloor floor,
@@ -97,10 +100,13 @@ public final class HistoryTrimmer {
     if (excessBytes < budget.getUnitBytes() / 2) {
       return null;
     }
-    HistoryFloor.Point point =
-        findPoint(
-            Math.min(requestedBytes, excessBytes),
-            Math.clamp(limitIndex, journal.getFirstIndex(), journal.getDurableEnd()));
+    long endIndex = Math.clamp(limitIndex, journal.getFirstIndex(), journal.getDurableEnd());
+    HistoryFloor.Point point = findPoint(Math.min(requestedBytes, excessBytes), endIndex);
+    if (point != null) {
+      return point;
+    }
+    // A first record that is too large by itself is passed alone.
+    point = findFirstPoint(endIndex);
     boolean appendsWait = expectedFreeBytes <= watermarks.getMinFreeBytes();
     return point != null && (appendsWait || sumPassedBytes(point, excessBytes) <= excessBytes)
         ? point
@@ -108,32 +114,42 @@ public final class HistoryTrimmer {
   }
 
   /**
-   * Bisects the journal for a point that passes most of {@code maxBytes} and no more. A first
-   * record that is larger by itself is passed alone.
+   * Bisects the journal for a point that passes most of {@code maxBytes} and no more. Each probe
+   * visits the passed batches, so the first is where the previous step suggests.
    */
   private HistoryFloor.@Nullable Point findPoint(long maxBytes, long limitIndex) {
     long floorIndex = floor.getIndex();
     long low = floorIndex;
     long high = Math.min(limitIndex, segments.findBoundary(floorIndex, maxBytes));
     HistoryFloor.Point best = null;
-    for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
+    long firstProbe =
+        bytesPerRecord == 0
+            ? high
+            : Math.min(high, low + 1 + (long) (maxBytes * 0.85 / bytesPerRecord));
+    for (long probe = firstProbe; low < high; probe = (low + high + 1) >>> 1) {
       HistoryFloor.Point point = floor.readPoint(probe);
       long passedBytes = point == null ? Long.MAX_VALUE : sumPassedBytes(point, maxBytes);
       if (passedBytes > maxBytes) {
         high = probe - 1;
       } else if (passedBytes >= maxBytes / 4 * 3) {
+        bytesPerRecord = (double) passedBytes / (probe - floorIndex);
         return point;
       } else {
         best = point;
         low = probe;
       }
     }
-    // Damaged records have no position, and are passed with the first readable one.
-    long firstIndex = Math.max(floorIndex + 1, journal.getFirstIndex());
-    for (long index = firstIndex; best == null && index <= limitIndex; index++) {
-      best = floor.readPoint(index);
-    }
     return best;
+  }
+
+  /** Damaged records have no position, and are passed with the first readable one. */
+  private HistoryFloor.@Nullable Point findFirstPoint(long limitIndex) {
+    HistoryFloor.Point point = null;
+    long firstIndex = Math.max(floor.getIndex() + 1, journal.getFirstIndex());
+    for (long index = firstIndex; point == null && index <= limitIndex; index++) {
+      point = floor.readPoint(index);
+    }
+    return point;
   }
 
   private long sumPassedBytes(HistoryFloor.Point point, long maxBytes) {

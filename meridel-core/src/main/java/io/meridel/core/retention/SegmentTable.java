@@ -123,7 +123,7 @@ public final class SegmentTable {
       exclude(usage);
       byJournalEnd.remove(usage);
       mergePolicy.remove(usage);
-      totals.subtract(usage.batches);
+      totals.addAll(usage.batches, -1);
     }
   }
 
@@ -131,6 +131,14 @@ public final class SegmentTable {
     exclude(segment);
     segment.batches.add(need, readable, byteCount);
     totals.add(need, readable, byteCount);
+    include(segment);
+  }
+
+  /** Applies the changes of several batches with one update of the order. */
+  void addBytes(SegmentUsage segment, ByteCounts change) {
+    exclude(segment);
+    segment.batches.addAll(change, 1);
+    totals.addAll(change, 1);
     include(segment);
   }
 

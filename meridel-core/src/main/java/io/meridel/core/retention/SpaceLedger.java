@@ -40,6 +40,9 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   /** A prefix moves this far in one step, which bounds the batches that the step visits. */
   private static final int STEP_MESSAGE_COUNT = 8192;
 
+  /** A step costs as much as dozens of batches, so the delivery of held backlog takes few. */
+  private static final long BACKLOG_STEP_INTERVAL_MICROS = 50 * Context.MILLISECOND;
+
   private static final int MAX_VISITS_PER_CYCLE = 4096;
   private static final int MAX_CONCURRENT_INDEX_READS = 2;
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -71,6 +74,51 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     }
   }
 
+  /**
+   * Moves batches from one set of prefixes to the next. Those of a segment are applied together.
+   */
+  private final class Step {
+    private final StreamPrefixes before;
+    private final StreamPrefixes after;
+    private @Nullable SegmentUsage segment;
+    private ByteCounts change = new ByteCounts();
+
+    Step(StreamPrefixes before, StreamPrefixes after) {
+      this.before = before;
+      this.after = after;
+    }
+
+    void moveBatch(BatchLocation location) {
+      visitCount++;
+      int recordBytes = location.getRecordBytes();
+      if (!before.covers(Kind.DELIVERY_APPENDED, location)
+          && after.covers(Kind.DELIVERY_APPENDED, location)) {
+        deliveredBatchBytes += recordBytes;
+      }
+      Need previousNeed = keepRule.findNeed(location, before);
+      Need need = keepRule.findNeed(location, after);
+      if (previousNeed == need && before.isReadable(location) == after.isReadable(location)) {
+        return;
+      }
+      if (segment == null || segment.id != location.segment()) {
+        applyChange();
+        segment = findCountedSegment(location);
+      }
+      if (segment != null) {
+        WorkCounter.addVisits(2);
+        change.add(previousNeed, before.isReadable(location), -recordBytes);
+        change.add(need, after.isReadable(location), recordBytes);
+      }
+    }
+
+    void applyChange() {
+      if (segment != null) {
+        segments.addBytes(segment, change);
+        change = new ByteCounts();
+      }
+    }
+  }
+
   private final Context context;
   private final Log log;
   private final StreamTable streams;
@@ -79,10 +127,15 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   private final StreamChanges streamChanges;
   private final Map<Long, Account> accountsByStream = new LinkedHashMap<>();
   private final SequencedSet<Account> outdatedAccounts = new LinkedHashSet<>();
+
+  /** The accounts whose delivered batches still count as held, until the next interval. */
+  private final Set<Account> deferredAccounts = new LinkedHashSet<>();
+
   private final Set<Account> loadingAccounts = new HashSet<>();
   private final ArrayDeque<SegmentInfo> unreadSegments = new ArrayDeque<>();
   private int indexReadCount;
   private long visitCount;
+  private long deferredMovedAt;
   private long appendedBatchBytes;
   private long deliveredBatchBytes;
 
@@ -120,6 +173,7 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   public boolean isExact() {
     return isCurrent()
         && loadingAccounts.isEmpty()
+        && deferredAccounts.isEmpty()
         && hasCountedAllSegments()
         && !streamChanges.hasChanges();
   }
@@ -154,7 +208,12 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
 
   /** Moves the batches that prefixes have passed since the previous cycle, up to a bound. */
   public void runCycle() {
-    streamChanges.drain(stream -> markOutdated(stream.getId()));
+    streamChanges.drain(this::onStreamChanged);
+    if (context.getAge(deferredMovedAt) >= BACKLOG_STEP_INTERVAL_MICROS) {
+      deferredMovedAt = context.getNow();
+      deferredAccounts.forEach(account -> markOutdated(account.stream.getId()));
+      deferredAccounts.clear();
+    }
     long visitLimit = visitCount + MAX_VISITS_PER_CYCLE;
     while (!outdatedAccounts.isEmpty() && visitCount < visitLimit) {
       Account account = outdatedAccounts.removeFirst();
@@ -294,7 +353,9 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     StreamPrefixes before = account.counted;
     StreamPrefixes after = before.with(kind, to == goal ? targetSequence : to);
     account.counted = after;
-    log.forEachBatch(range, location -> moveBatch(location, before, after));
+    Step step = new Step(before, after);
+    log.forEachBatch(range, step::moveBatch);
+    step.applyChange();
     return to == goal;
   }
 
@@ -305,23 +366,6 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
     }
     account.loadedSequences.put(kind, sequence);
     outdatedAccounts.add(account);
-  }
-
-  private void moveBatch(BatchLocation location, StreamPrefixes before, StreamPrefixes after) {
-    visitCount++;
-    if (!before.covers(Kind.DELIVERY_APPENDED, location)
-        && after.covers(Kind.DELIVERY_APPENDED, location)) {
-      deliveredBatchBytes += location.getRecordBytes();
-    }
-    if (keepRule.findNeed(location, before) == keepRule.findNeed(location, after)
-        && before.isReadable(location) == after.isReadable(location)) {
-      return;
-    }
-    SegmentUsage segment = findCountedSegment(location);
-    if (segment != null) {
-      addBytes(segment, location, before, -1);
-      addBytes(segment, location, after, 1);
-    }
   }
 
   private void readIndexes() {
@@ -379,6 +423,17 @@ public final class SpaceLedger implements SegmentObserver, RangeSet.Observer {
   private SegmentUsage findOrAddSegment(long segment) {
     SegmentUsage usage = segments.find(segment);
     return usage != null ? usage : segments.add(segment, true);
+  }
+
+  private void onStreamChanged(StreamState stream) {
+    Account account = accountsByStream.get(stream.getId());
+    if (account != null) {
+      boolean deferred =
+          stream.getReceived() - stream.getDeliveryAppended() > STEP_MESSAGE_COUNT
+              && account.counted.get(Kind.TRIMMED) == stream.getTrimmed()
+              && account.counted.get(Kind.BASELINE) == stream.getBaseline();
+      (deferred ? deferredAccounts : outdatedAccounts).add(account);
+    }
   }
 
   private void markOutdated(long stream) {
