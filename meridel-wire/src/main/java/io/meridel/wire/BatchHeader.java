@@ -70,6 +70,26 @@ public record BatchHeader(
     return firstSequence + countMessages() - 1;
   }
 
+  /**
+   * Returns an equal header that shares equal fields with {@code previous}, to take less memory.
+   */
+  BatchHeader shareFields(BatchHeader previous) {
+    return new BatchHeader(
+        stream,
+        firstSequence,
+        sequencer,
+        site.equals(previous.site) ? previous.site : site,
+        sideStream,
+        viewId,
+        viewMembers,
+        timestampMillis,
+        dependencies.shareStreams(previous.dependencies),
+        custodians.equals(previous.custodians) ? previous.custodians : custodians,
+        flaggedAcknowledgedSequence,
+        runs,
+        controlRecords);
+  }
+
   /** Returns the token of the message at {@code sequence}: that message and its causal past. */
   public Frontier getToken(long sequence) {
     return dependencies.advance(stream, sequence);

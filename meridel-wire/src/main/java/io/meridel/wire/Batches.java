@@ -223,7 +223,9 @@ public final class Batches {
     List<Batch> batches = new ArrayList<>(lengths.length);
     int offset = 0;
     for (int length : lengths) {
-      batches.add(Batch.parse(joinedBytes.slice(offset, length)));
+      Batch batch = Batch.parse(joinedBytes.slice(offset, length));
+      BatchHeader previous = (batches.isEmpty() ? batch : batches.get(batches.size() - 1)).header();
+      batches.add(new Batch(batch.header().shareFields(previous), batch.bytes()));
       offset += length;
     }
     Table table = new Table(batches, joinedBytes);

@@ -90,6 +90,16 @@ public final class Frontier {
     return new Frontier(streams, advanced);
   }
 
+  /** Returns whether both have entries for the same streams. */
+  public boolean hasSameStreams(Frontier other) {
+    return Arrays.equals(streams, other.streams);
+  }
+
+  /** Returns an equal frontier that shares the array of streams with {@code other}, if it can. */
+  Frontier shareStreams(Frontier other) {
+    return hasSameStreams(other) ? new Frontier(other.streams, sequences) : this;
+  }
+
   /** Returns whether no entry of {@code other} is above this frontier. */
   public boolean covers(Frontier other) {
     WorkCounter.addVisits(other.size());

@@ -56,6 +56,13 @@ final class HeldQueue {
 
   private long checkedSequence;
 
+  /**
+   * The states of the streams of {@code resolvedDependencies}. Successive batches name the same.
+   */
+  private @Nullable StreamState[] dependencyStates = new StreamState[0];
+
+  private Frontier resolvedDependencies = Frontier.EMPTY;
+
   HeldQueue(StreamState stream, Log log, Runnable onHeadersRead) {
     this.onHeadersRead = onHeadersRead;
     this.stream = stream;
@@ -85,13 +92,24 @@ final class HeldQueue {
       metDependencyCount = 0;
     }
     Frontier dependencies = header.dependencies();
-    for (; metDependencyCount < dependencies.size(); metDependencyCount++) {
-      long id = dependencies.getStreamAt(metDependencyCount);
-      long sequence = dependencies.getSequenceAt(metDependencyCount);
-      if (streams.get(id).getDeliveryAppended() < sequence) {
-        return new DeliveryRule.MissingDependency(id, sequence);
+    if (!dependencies.hasSameStreams(resolvedDependencies)) {
+      dependencyStates = new StreamState[dependencies.size()];
+    }
+    resolvedDependencies = dependencies;
+    for (int index = metDependencyCount; index < dependencyStates.length; index++) {
+      StreamState dependency = dependencyStates[index];
+      if (dependency == null) {
+        dependency = streams.get(dependencies.getStreamAt(index));
+        dependencyStates[index] = dependency;
+      }
+      if (dependency.getDeliveryAppended() < dependencies.getSequenceAt(index)) {
+        metDependencyCount = index;
+        return new DeliveryRule.MissingDependency(
+            dependency.getId(), dependencies.getSequenceAt(index));
       }
     }
+    metDependencyCount = dependencyStates.length;
+
     return null;
   }
 
