@@ -33,6 +33,7 @@ public final class Batches {
     final @Nullable SharedBuffer joinedBytes;
 
     @Nullable Summary summary;
+    @Nullable ProducerTotals producerTotals;
 
     Table(List<Batch> list, @Nullable SharedBuffer joinedBytes) {
       if (list.isEmpty()) {
@@ -183,6 +184,11 @@ public final class Batches {
         && getHeader(index).custodians().contains(serverId);
   }
 
+  /** Returns the totals of the original, if that was decoded from a frame and has any. */
+  public @Nullable ProducerTotals getProducerTotals() {
+    return table.producerTotals;
+  }
+
   /** Estimates the number of producer runs from the mean of the original. */
   public long estimateRunCount() {
     return table.headers.length == 1
@@ -230,6 +236,7 @@ public final class Batches {
     }
     Table table = new Table(batches, joinedBytes);
     table.getSummary();
+    table.producerTotals = ProducerTotals.compute(Arrays.asList(table.headers));
     return new Batches(table, 0, lengths.length);
   }
 

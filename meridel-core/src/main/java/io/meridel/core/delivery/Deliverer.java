@@ -100,6 +100,7 @@ public final class Deliverer {
       queue.add(
           new HeldQueue.Entry(
               batches.getHeader(index),
+              batches.getProducerTotals(),
               batches.getFirstSequence(index),
               batches.getLastSequence(index),
               batches.getLength(index),
@@ -330,7 +331,7 @@ public final class Deliverer {
       HeldQueue queue = scheduler.removeDue();
       HeldQueue.Entry entry = findDeliverable(queue);
       if (entry != null && acquireRuns(queue, entry)) {
-        batches.add(state.deliver(entry.header(), entry.lastSequence()));
+        batches.add(state.deliver(entry));
         if (rule.isLiveTraffic(entry)) {
           liveHeaders.add(entry.header());
         }

@@ -49,9 +49,15 @@ public final class DeliveryState {
   }
 
   /** Decides which messages of the next batch are duplicates, and applies its delivery. */
-  DeliveredBatch deliver(BatchHeader header, long lastSequence) {
+  DeliveredBatch deliver(HeldQueue.Entry entry) {
     Log log = context.getLog();
-    List<Integer> duplicateCounts = marks.raiseMarks(header.runs());
+    BatchHeader header = entry.header();
+    long lastSequence = entry.lastSequence();
+    List<Integer> duplicateCounts =
+        entry.totals() != null
+                && log.extendProducerMarks(entry.totals(), entry.firstSequence(), lastSequence)
+            ? List.of()
+            : marks.raiseMarks(header.runs());
     Frontier opening = header.firstSequence() == 1 ? header.dependencies() : Frontier.EMPTY;
     DeliveredBatch batch =
         new DeliveredBatch(

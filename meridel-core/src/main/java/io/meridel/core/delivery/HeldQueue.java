@@ -6,6 +6,7 @@ import io.meridel.core.stream.StreamState;
 import io.meridel.core.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerTotals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class HeldQueue {
   /** A received batch. {@code backlog} is whether it came as backlog rather than live traffic. */
   record Entry(
       BatchHeader header,
+      @Nullable ProducerTotals totals,
       long firstSequence,
       long lastSequence,
       int length,
@@ -226,6 +228,7 @@ final class HeldQueue {
               entries.add(
                   new Entry(
                       headers.get(index),
+                      null,
                       location.firstSequence(),
                       location.lastSequence(),
                       location.length(),

@@ -8,6 +8,7 @@ import io.meridel.wire.Batches;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
+import io.meridel.wire.ProducerTotals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -111,6 +112,12 @@ public interface Log extends BatchReads, StreamArchive {
    * producer's mark, as nearly all do. Returns the number of these runs.
    */
   int extendProducerMarks(ProducerRuns runs);
+
+  /**
+   * Does the same for all runs of the batch {@code firstSequence..lastSequence} of {@code totals},
+   * with less work if the calls follow its batches in order. After false, no mark has changed.
+   */
+  boolean extendProducerMarks(ProducerTotals totals, long firstSequence, long lastSequence);
 
   /** Returns the highest sequence number set for {@code producer}, or 0. */
   default long getProducerMark(ProducerId producer) {

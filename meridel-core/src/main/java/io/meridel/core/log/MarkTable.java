@@ -1,14 +1,20 @@
 package io.meridel.core.log;
 
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
+import io.meridel.wire.ProducerTotals;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The producer marks: a dense array in memory, with a hash index and a bitmap of the changed
@@ -16,12 +22,17 @@ import java.util.stream.IntStream;
  * that appear together stay adjacent, so a batch touches few cache lines.
  *
  * <p>Invariant: a mark that the runs of the newest checkpoint lack is in memory.
+ *
+ * <p>A <b>claim</b> raises the marks for all batches of a {@link ProducerTotals} at the delivery of
+ * the first. Nobody sees a mark that is ahead: any other access to a claimed entry, and any
+ * checkpoint, first revokes the claim, which lowers its marks to those of the delivered batches.
  */
 final class MarkTable {
   private static final int HIGH = 0;
   private static final int LOW = 1;
   private static final int MARK = 2;
-  private static final int FIELD_COUNT = 3;
+  private static final int CLAIM_ID = 3;
+  private static final int FIELD_COUNT = 4;
   private static final int MIN_CAPACITY = 8;
   private static final int SLOTS_PER_ENTRY = 4;
   private static final int RUN_FIELD_COUNT = ProducerRuns.DECODED_FIELD_COUNT;
@@ -53,10 +64,33 @@ final class MarkTable {
   /** One more than the index of an entry, or 0, with linear probing. */
   private int[] slots = new int[1];
 
+  /** The claims with undelivered batches. An entry keeps the id of one that has ended. */
+  private final Map<Long, Claim> claimsById = new HashMap<>();
+
+  private final Map<Long, Claim> claimsByStream = new LinkedHashMap<>();
+  private long lastClaimId;
+
+  /** The id of some claim that has ended. Most entries of a batch have the same. */
+  private long endedClaimId;
+
   private BitSet dirtyEntries = new BitSet();
   private int size;
   private int dirtyCount;
   private long capturedCount;
+
+  private static final class Claim {
+    final long id;
+    final ProducerTotals totals;
+
+    /** The stream sequence number of the first batch that is not delivered. */
+    long nextSequence;
+
+    Claim(long id, ProducerTotals totals) {
+      this.id = id;
+      this.totals = totals;
+      this.nextSequence = totals.getFirstSequence();
+    }
+  }
 
   /**
    * Clients choose their ids, so {@code hashSeed} must be a value that they cannot predict. At most
@@ -71,23 +105,100 @@ final class MarkTable {
   /** Raises a mark to at least {@code sequence}, and returns the previous one. */
   long raiseMark(long high, long low, long sequence) {
     int index = findOrLoadEntry(high, low);
-    long previous = entries[index * FIELD_COUNT + MARK];
+    long previous = readMark(index);
     if (sequence > previous) {
       setMark(index, sequence);
     }
     return previous;
   }
 
-  /** See {@link Log#extendProducerMarks}. */
+  /** See {@link Log#extendProducerMarks(ProducerRuns)}. */
   int extendMarks(ProducerRuns producerRuns) {
-    int runCount = producerRuns.size();
-    if (runCount > candidates.length) {
-      candidates = new int[2 * runCount];
-      decodedRuns = new long[candidates.length * RUN_FIELD_COUNT];
+    return extendMarks(decode(producerRuns), producerRuns.size(), 0);
+  }
+
+  /** See {@link Log#extendProducerMarks(ProducerTotals, long, long)}. */
+  @SuppressWarnings("ReferenceEquality") // A claim is of one instance.
+  boolean extendMarks(ProducerTotals totals, long firstSequence, long lastSequence) {
+    Claim claim = claimsByStream.get(totals.getStream());
+    if (claim != null && (claim.totals != totals || claim.nextSequence != firstSequence)) {
+      revokeClaim(claim);
+      claim = null;
     }
-    long[] decoded = decodedRuns;
-    producerRuns.decodeTo(decoded);
-    findCandidates(runCount);
+    if (claim == null && firstSequence == totals.getFirstSequence()) {
+      claim = openClaim(totals);
+    }
+    if (claim != null) {
+      claim.nextSequence = lastSequence + 1;
+      if (lastSequence == totals.getLastSequence()) {
+        removeClaim(claim);
+      }
+    }
+    return claim != null;
+  }
+
+  /** Returns null, with no mark changed, unless each producer's range follows its mark. */
+  private @Nullable Claim openClaim(ProducerTotals totals) {
+    Claim claim = new Claim(++lastClaimId, totals);
+    long[] decoded = totals.getDecodedRuns();
+    int runCount = decoded.length / RUN_FIELD_COUNT;
+    int extendedCount = extendMarks(decoded, runCount, claim.id);
+    if (extendedCount < runCount) {
+      resetMarks(decoded, extendedCount);
+      return null;
+    }
+    claimsById.put(claim.id, claim);
+    claimsByStream.put(totals.getStream(), claim);
+    return claim;
+  }
+
+  private void removeClaim(Claim claim) {
+    claimsById.remove(claim.id);
+    claimsByStream.remove(claim.totals.getStream());
+  }
+
+  /** The entries of an open claim are dirty, so none is loaded, evicted or moved. */
+  private void revokeClaim(Claim claim) {
+    removeClaim(claim);
+    long[] totals = claim.totals.getDecodedRuns();
+    resetMarks(totals, totals.length / RUN_FIELD_COUNT);
+    for (BatchHeader header : claim.totals.getHeaders()) {
+      if (header.firstSequence() >= claim.nextSequence) {
+        return;
+      }
+      for (ProducerRuns.Cursor run = ProducerRuns.copyOf(header.runs()).createCursor();
+          run.advance(); ) {
+        setMark(
+            findOrLoadEntry(run.getProducerHigh(), run.getProducerLow()),
+            run.getFirstSequence() + run.getCount() - 1);
+      }
+    }
+  }
+
+  /** Undoes the extension by the first {@code runCount} of the {@code decoded} runs. */
+  private void resetMarks(long[] decoded, int runCount) {
+    for (int offset = 0; offset < runCount * RUN_FIELD_COUNT; offset += RUN_FIELD_COUNT) {
+      int index = findOrLoadEntry(decoded[offset + HIGH], decoded[offset + LOW]);
+      long mark = decoded[offset + FIRST_SEQUENCE] - 1;
+      entries[index * FIELD_COUNT + MARK] = mark;
+      if (mark == 0) {
+        dirtyEntries.clear(index);
+        dirtyCount--;
+      }
+    }
+  }
+
+  private long[] decode(ProducerRuns producerRuns) {
+    if (producerRuns.size() * RUN_FIELD_COUNT > decodedRuns.length) {
+      decodedRuns = new long[2 * producerRuns.size() * RUN_FIELD_COUNT];
+    }
+    producerRuns.decodeTo(decodedRuns);
+    return decodedRuns;
+  }
+
+  /** Returns the number of leading runs that have extended their marks. */
+  private int extendMarks(long[] decoded, int runCount, long claimId) {
+    findCandidates(decoded, runCount);
     for (int run = 0; run < runCount; run++) {
       long high = decoded[run * RUN_FIELD_COUNT + HIGH];
       long low = decoded[run * RUN_FIELD_COUNT + LOW];
@@ -100,33 +211,48 @@ final class MarkTable {
           || entries[index * FIELD_COUNT + LOW] != low) {
         index = findOrLoadEntry(high, low);
       }
-      long mark = entries[index * FIELD_COUNT + MARK];
+      long mark = readMark(index);
       if (decoded[run * RUN_FIELD_COUNT + FIRST_SEQUENCE] != mark + 1) {
         return run;
       }
       setMark(index, mark + decoded[run * RUN_FIELD_COUNT + COUNT]);
+      entries[index * FIELD_COUNT + CLAIM_ID] = claimId;
     }
     return runCount;
   }
 
   /**
-   * Loads the slots of the decoded runs, and then their entries. No branch depends on these loads,
-   * so their cache misses overlap, which those of successive lookups do not.
+   * Loads the slots of the {@code decoded} runs, and then their entries. No branch depends on these
+   * loads, so their cache misses overlap, which those of successive lookups do not.
    */
-  private void findCandidates(int runCount) {
+  private void findCandidates(long[] decoded, int runCount) {
+    candidates = candidates.length < runCount ? new int[2 * runCount] : candidates;
     for (int run = 0; run < runCount; run++) {
-      int slot =
-          hashId(
-              decodedRuns[run * RUN_FIELD_COUNT + HIGH], decodedRuns[run * RUN_FIELD_COUNT + LOW]);
-      candidates[run] = Math.max(0, slots[slot] - 1);
+      candidates[run] =
+          hashId(decoded[run * RUN_FIELD_COUNT + HIGH], decoded[run * RUN_FIELD_COUNT + LOW]);
+    }
+    for (int run = 0; run < runCount; run++) {
+      candidates[run] = Math.max(0, slots[candidates[run]] - 1);
     }
     long sum = 0;
     for (int run = 0; run < runCount && size > 0; run++) {
       sum +=
           entries[candidates[run] * FIELD_COUNT + HIGH]
-              + entries[candidates[run] * FIELD_COUNT + MARK];
+              + entries[candidates[run] * FIELD_COUNT + CLAIM_ID];
     }
     loadedSum = sum;
+  }
+
+  private long readMark(int index) {
+    long claimId = entries[index * FIELD_COUNT + CLAIM_ID];
+    if (claimId != 0 && claimId != endedClaimId) {
+      Claim claim = claimsById.get(claimId);
+      if (claim != null) {
+        revokeClaim(claim);
+      }
+      endedClaimId = claimId;
+    }
+    return entries[index * FIELD_COUNT + MARK];
   }
 
   private int findOrLoadEntry(long high, long low) {
@@ -153,6 +279,7 @@ final class MarkTable {
 
   /** Copies the changed marks for a checkpoint, whose thread sorts and encodes them. */
   RunTable<ProducerId, Long>.Capture capture() {
+    List.copyOf(claimsByStream.values()).forEach(this::revokeClaim);
     int count = dirtyCount;
     long[] changed = copyEntries(dirtyEntries, count);
     captures.add(changed);
@@ -183,6 +310,7 @@ final class MarkTable {
     entries[size * FIELD_COUNT + HIGH] = high;
     entries[size * FIELD_COUNT + LOW] = low;
     entries[size * FIELD_COUNT + MARK] = mark;
+    entries[size * FIELD_COUNT + CLAIM_ID] = 0;
     slots[findSlot(high, low)] = size + 1;
     return size++;
   }

@@ -7,6 +7,7 @@ import io.meridel.wire.Batches;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
+import io.meridel.wire.ProducerTotals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -254,6 +255,11 @@ public final class SegmentedLog implements Log {
   @Override
   public int extendProducerMarks(ProducerRuns runs) {
     return tables.getMarks().extendMarks(runs);
+  }
+
+  @Override
+  public boolean extendProducerMarks(ProducerTotals totals, long firstSequence, long lastSequence) {
+    return tables.getMarks().extendMarks(totals, firstSequence, lastSequence);
   }
 
   @Override

@@ -24,7 +24,10 @@ final class RangeBufferTest {
               .mapToObj(
                   index ->
                       LogFixture.createBatch(
-                          STREAM, 1L + index * MESSAGES_PER_BATCH, MESSAGES_PER_BATCH, index % 50))
+                          STREAM,
+                          1 + (long) index * MESSAGES_PER_BATCH,
+                          MESSAGES_PER_BATCH,
+                          index % 50))
               .toList());
 
   @ParameterizedTest

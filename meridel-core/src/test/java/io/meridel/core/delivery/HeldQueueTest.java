@@ -91,7 +91,8 @@ class HeldQueueTest {
       long sequence = stream.getReceived() + 1;
       streams.advanceReceived(stream, sequence);
       queue.add(
-          new HeldQueue.Entry(createHeader(sequence), sequence, sequence, BATCH_BYTES, 1, false));
+          new HeldQueue.Entry(
+              createHeader(sequence), null, sequence, sequence, BATCH_BYTES, 1, false));
     }
   }
 

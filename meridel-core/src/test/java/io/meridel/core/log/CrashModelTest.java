@@ -134,7 +134,7 @@ final class CrashModelTest {
   /** Some bursts are large enough for parallel writes. */
   private void appendBacklog() {
     for (int remaining = random.nextInt(10) == 0 ? 30 : 1; remaining > 0; ) {
-      long stream = 1 + random.nextInt(3);
+      long stream = 1L + random.nextInt(3);
       List<Batch> batches = new ArrayList<>();
       for (int count = 1 + random.nextInt(remaining); count > 0; count--) {
         batches.add(createBatch(stream));
