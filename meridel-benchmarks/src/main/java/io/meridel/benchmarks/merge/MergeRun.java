@@ -100,6 +100,7 @@ final class MergeRun {
       cluster.changeNetwork(NetworkFaults::healAll);
       List<AgentRecord> records = run.waitForRecords();
       subscribers.requireNoViolation();
+      secondsByReceiver.keySet().forEach(this::printBacklogWaits);
       Map<String, Long> carriedBytes = new HashMap<>(cluster.fetchByteCounts());
       carriedBytes.replaceAll((pair, bytes) -> bytes - bytesBefore.getOrDefault(pair, 0L));
       MergeResult result =
@@ -123,6 +124,12 @@ final class MergeRun {
     return LoadRun.runPlan(warmup, driver).stream()
         .mapToLong(record -> record.sent().messageCount() - record.sent().refusedCount())
         .sum();
+  }
+
+  private void printBacklogWaits(String serverId) {
+    progress.printf(
+        "backlog of %s waited for, in ms: %s%n",
+        serverId, cluster.fetchStatus(serverId).path("backlogWaitMillis"));
   }
 
   /** Checks the messages that no filter matches, by their number. */
