@@ -40,6 +40,7 @@ We had planned that a client drains before a voluntary move. The query also cove
 | Relays also omit the rows (chosen) | 364,768 | 0.4 s | 3 s |
 
 Each table once for each leader is 298,000 rows. `ManyStreamsScenarioTest` is a smaller case: 87,590 rows against 518,308.
+At 3.5 µs a visit, three seeds formed one view after 4, 5 and 5 s, so we left the leaders' aggregation as it is.
 
 ## Views with no fault
 
