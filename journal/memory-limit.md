@@ -16,6 +16,8 @@ The figure is its peak resident size. 600 msg/s is about twice what those cores 
 | 1,024 MiB, 600 msg/s | | 708 MiB | 472 MiB |
 | 1,536 MiB, 600 msg/s | | 615 MiB | 577 MiB |
 
+With the bound on the cache too, the first row had 242 MiB.
+
 ## Causes
 
 The wrong guess was that the limits on buffers explain the excess. Of the 767 MiB, native memory tracking found only 339 MiB at the end. The rest is most likely glibc's: after the first freed chunk of the buffer pool, `malloc` serves
@@ -30,5 +32,6 @@ that size from the arena of the calling thread and keeps it there. Two arenas le
 
 ## Open
 
+- The effect of two arenas on throughput with many cores is not measured.
 - The queue to a peer is bounded by credit and by 256 MiB, and not by the memory.
 - No run had a real cgroup, whose limit also counts socket buffers, and none had a merge or thousands of clients under a small limit.

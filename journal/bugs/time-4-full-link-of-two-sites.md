@@ -21,6 +21,8 @@ gateway throttles nobody. In a view of two sites it counts beside the median. A 
 
 With three or more sites nothing changes: publishers follow the links to about half of the other sites, and a site behind a narrower link leaves the view.
 
+On real processes with 10 Mbit/s and 80 ms, a publisher offered 24 Mbit/s for 40 s. The view held, and the p99 of delivery at the other site was 1.9 s at the start and 0.6 to 1.2 s later (one run on 2 busy cores).
+
 ## Tests
 
 `DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` failed before: all 200 light messages were over 1 s late.

@@ -36,6 +36,22 @@ class BacklogLimitScenarioTest {
   }
 
   @Test
+  void limitGivesASplitItsMergeTime() {
+    Scenario scenario = new Scenario(createSettings(3, 2));
+    SimulatedServer sender = scenario.getServer("site1-1");
+    scenario.isolate(scenario.simulation.getSite(2));
+    publishBacklog(scenario);
+
+    setLimit(sender, "site1", "site2", LIMIT);
+    scenario.runFor(30 * SECOND);
+
+    assertThat(sender.getStatus().sites())
+        .filteredOn(site -> site.site().equals("site2"))
+        .singleElement()
+        .satisfies(site -> assertThat(site.mergeSeconds()).isBetween(24.0, 30.0));
+  }
+
+  @Test
   void limitAppliesToARunningMergeAndOutlastsRestartsOfTheReceivers() {
     Scenario scenario = new Scenario(createSettings(3, 2));
     List<SimulatedServer> receivers = scenario.simulation.getSite(2);
