@@ -108,16 +108,18 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
         if (event == null && tryBypassCursor(journalReader)) {
           continue;
         }
+        if (event instanceof Messages messages && isBelowFloor(journalReader)) {
+          journalReader.close();
+          continueInSpillFiles(messages.cursorBefore(), new Trimmed(pins.getFloor()));
+          continue;
+        }
         if (!(event instanceof Trimmed end)) {
           readsHistory |= event != null || journalReader.isAtHead();
           return event;
         }
         // A second end at the same floor is not one that the files can bridge.
         unreadable = end.equals(trimmed);
-        trimmed = end;
-        cursor = journalReader.getCursor();
-        journalReader = null;
-        markCoveredDuplicates();
+        continueInSpillFiles(journalReader.getCursor(), end);
       } else if (!candidates.isEmpty()) {
         Event event = takeCandidate();
         if (candidates.isEmpty()) {
@@ -232,6 +234,21 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     if (journalReader != null) {
       journalReader.close();
     }
+  }
+
+  /**
+   * Returns whether the record of the last event is trimmed, so that its batch may be freed. The
+   * floor can pass a filtered copy's reader between two events of one record.
+   */
+  private boolean isBelowFloor(Subscription reader) {
+    return reader.getJournalIndex() <= journal.getStart() && pins.findFilteredCopy(name) != null;
+  }
+
+  private void continueInSpillFiles(Frontier position, Trimmed end) {
+    trimmed = end;
+    cursor = position;
+    journalReader = null;
+    markCoveredDuplicates();
   }
 
   /** Returns the cursor, with the acknowledged messages that the spill files may lack. */
