@@ -54,10 +54,48 @@ The check of limits listed and sorted all segments. It now does so only if an un
 Tokens stayed at about 140 characters, and no message was lost or repeated. Its heap grew from 14 to 27 MiB, mostly in batch headers and locations, of a log that had not turned over. That was not examined further.
 The p99 within a site was 5 to 7 s. The cores were shared, and one site had no second server while it was cut off, so that figure says little.
 
+## Checkpoints, the manifest and small segments
+
+`AbsenceScaleTest` reaches two days in 10 to 20 minutes. It runs one real node of a roster of 322 on a real disk and clock, and hands it the batches of 28 streams in place of replication. So it has no network, no MQTT sessions
+and no retained messages. 10,000 durable subscriptions have two copies each, and a sequencer is replaced 2,000 times. Segments of 256 KiB and a budget of 2 GiB are a thousandth of the railway's. The node counts as the only server
+of its site that is up, so third copies fill their quota within 10 periods. That is the step in the segment count.
+
+One run each, on tmpfs and two cores that other work shared. A cycle is the protocol thread's CPU time. With pauses of the collector and of the machine, the longest took 0.1 to 0.6 s in both versions.
+
+| Periods | Control records | Turnover, segments | Segments | Checkpoint, MB | Heap, MB | Longest cycle, ms | Restart, s | Token entries | Custody and its formula, MB | Pinned, MB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 172,800 | 1,008 | 3,956 | 12.5 | 294 | 19 | 3.1 | 28 | 1.5, 0.8 | 169 |
+| 10 | 1.7 million | 10,078 | 8,766 | 12.6 | 297 | 30 | 5.5 | 28 | 8.4, 8.4 | 185 |
+| 50 | 8.6 million | 50,393 | 9,548 | 13.0 | 323 | 36 | 4.4 | 27 | 43.5, 41.7 | 222 |
+| 100 | 17.3 million | 100,785 | 10,177 | 13.6 | 308 | 38 | 5.1 | 28 | 88.6, 83.8 | 259 |
+| Before (273393ce): 1, 10, 50 | | | 4,526, 6,309, 9,630 | the same | 327, 342, 337 | **191, 308, 322** | 5.8, 3.0, 2.7 | 28 | the same | 157, 166, 204 |
+
+An earlier run of nearly the same code, under more load, had a cycle of 51 ms at 50 periods. Restart times follow the machine's load: 1.4 s in a quiet minute. The rest of the pinned bytes are 13 checkpoints and the reserve for one.
+The checkpoint grows by 0.55 KB for each new stream ([streams](long-absence.md)).
+
+The old version's segments did not grow faster than the new one's here, up to the 50 periods that it ran. Only about one segment in ten has custody, and third copies dominate both counts. The gain of merging by itself is in
+`ReclaimerTest`: 1,200 segments that each keep a small batch become fewer than 120.
+
+| Change | Why, and what else was considered |
+|---|---|
+| The state is encoded on the checkpoint's thread | The protocol thread only lists references, which takes about 3 ms for 20,000 copies. |
+| Only the newest state and the baseline are in memory | All 12 were, up to 64 MiB, so that the scrub could repair their files. A candidate is optional: it is read when it becomes the baseline, and dropped if it is damaged. A start decodes only its first fields. |
+| The manifest takes edits | With a plain log of edits, damage in the last one looks like a torn write. The start would then delete the files that it names, and the older ones are gone. So the header has the committed length, and a commit takes two syncs. |
+| Neighbouring compacted segments are merged | Merging pairs of similar size leaves sizes of 1, 3, 1, 3 unmerged for ever. A window in which no input exceeds a third of the sum has no such pattern. Scans that list the segments once, as the hand-over of custody does, would have missed moved batches. They now look up a vanished segment by its ranges. |
+| The floor moves by at most 8 segments in a cycle | Its search read the indexes of the whole step several times: cycles of 80 to 135 ms. The model's steps had up to 2,000 segments, and a real log's have 33. |
+| A filtered cursor is compared with the floor last | That comparison visits every stream of the history. 64 gap checks in one tick took up to 57 ms. |
+| Session reports share 100 a second | Up to 100 servers nothing changes. With 320 a report comes every 4 s, and a session repeats up to 5 s after a crash. |
+
+`ManifestTest` stops a checkpoint, a compaction and a merge at each disk operation, with a kill and with power losses, at each length of the manifest up to its replacement.
+
+**Scenarios that depend on their seed.** The changes shifted the simulator's random draws, and three tests failed. Over 27 seeds they failed as often before (20 times) as after (21). One cause was real: a full log resumed sends only 4 segments below its limit,
+and also counted the reserve for the next checkpoint as pinned. That reserve is now part of the margin.
+
 ## Open
 
-- **Segments** are the remaining term that grows with traffic: the manifest, `SegmentTable` and the segment summaries. They need merging.
-- **Checkpoints** are still encoded on the protocol thread, and hold every copy and session of the cluster. `CheckpointStates` keeps up to 12 of them in the heap, which was the largest field above.
-- **Session cursors.** Each server with attached MQTT sessions publishes a report each second, which every server delivers. By reading, that is up to 320 records a second, and needs the same shared rate.
+- The new streams of restarted sequencers stay in the heap and in each checkpoint (K28).
+- Each checkpoint has every copy and session of the cluster. With 20,000 copies its thread was busy for about 70% as long as the protocol thread.
+- The search for the floor's next step reads indexes on the protocol thread. On a disk whose indexes are not cached, that was not measured.
+- A start reads the indexes of all segments in the background, and `CustodyInventory` reads one segment in each tick.
 - `CopyCoverage.checkGaps` and `BacklogFlush` still list all local copies each second. That does not grow with an absence.
-- The simulator ran about twice as fast as real time here, and its checker keeps every message. 100,000 segments need about an hour, or a load that writes segments without the protocol. No run had 10,000 subscriptions.
+- `CheckpointGrowthScenarioTest.burstOfSubscriptionsStaysWithinBudget` failed at about one seed in six by an excess over the budget (K19), or because not all subscriptions were attached.

@@ -61,4 +61,6 @@ Tests: `SpillMemoryScenarioTest` and `ChunkFileTest`.
 - A start reads the index of every spill file, which the old limit had bounded. That is about 60 bytes for each filter and file.
 - A stalled subscriber with views gives up its queued history under memory pressure, and reads it again. For spill files that read fails with `UNAVAILABLE`, and the client attaches again.
 - **A crowd returns slowly**: 17,000 msg/s for 10,000 readers of one filter, and 3,000 to 6,500 for 5,000 readers with one small match in each excerpt. In one profile of the latter, 62% of the samples were on the protocol thread,
-  most of them polling readers and decoding journal records for those that had left the files. 22% read the files, and 15% matched on the I/O thread. Readers of one filter do not share their reads, and each cycle polls every active reader.
+  most of them polling readers and decoding journal records for those that had left the files. 22% read the files, and 15% matched on the I/O thread. Readers of one filter do not share their reads.
+  The first figure includes the time in which the test connects its 10,000 clients one after another: in a profile 12 s after the return of 5,000, the server was still answering hellos and read no spill file.
+  A reader that waits for a read is no longer polled in each cycle. That was about 8% of the samples, and the gain was not measured. Another 22% decode journal records, and 30% scan excerpts of 128 messages for one match.

@@ -150,6 +150,13 @@ final class DurableApp {
   /** Returns the cursor after what was read. */
   Frontier read(Frontier start, int maxCount) {
     Subscription subscription = openReader(start);
+    readEvents(subscription, maxCount);
+    Frontier cursor = subscription.getCursor();
+    subscription.close();
+    return cursor;
+  }
+
+  void readEvents(Subscription subscription, int maxCount) {
     long endCount = (long) received.size() + maxCount;
     long deadlineMicros = simulation.getEnvironment().getNowMicros() + 10 * SECOND;
     trimmed = false;
@@ -161,9 +168,6 @@ final class DurableApp {
         case null, default -> simulation.runFor(MILLISECOND);
       }
     }
-    Frontier cursor = subscription.getCursor();
-    subscription.close();
-    return cursor;
   }
 
   void acknowledge(Frontier cursor) {

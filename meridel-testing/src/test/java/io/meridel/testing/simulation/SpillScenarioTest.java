@@ -86,6 +86,32 @@ class SpillScenarioTest {
     simulation.waitUntil("the spill files are deleted", SECOND, () -> getSpilledBytes() == 0);
   }
 
+  /** The server delivers the backlog of a cut in few records, each with several batches. */
+  @Test
+  void readerThatTheFloorPassesInsideARecordContinuesInTheSpillFiles() {
+    startCluster(1, 1, 3);
+    DurableApp app = createApp("paused", "track/release");
+    Frontier start = app.attach();
+    releaser.moveTo(simulation.getServer("site1-3"));
+    Runnable heal =
+        simulation.getNetwork().cut(List.of(server), simulation.getServersExcept(List.of(server)));
+    simulation.runFor(2 * SECOND);
+    for (int count = 0; count < 20; count++) {
+      publishRelease(0);
+      simulation.runFor(20 * MILLISECOND);
+    }
+    heal.run();
+    simulation.runFor(3 * SECOND);
+    Subscription reader = app.openReader(start);
+    app.readEvents(reader, 5);
+    assertThat(reader.findPosition()).as("a position between two records").isNull();
+
+    publishPastBudget(simulation.getServer("site1-2"));
+    app.readEvents(reader, Integer.MAX_VALUE);
+
+    assertThat(app.received).isEqualTo(listIds(releases));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"site1-1", "site1-2"})
   void logThatFillsBehindASlowScanRefusesNothingAndRecovers(String sender) {
