@@ -83,7 +83,7 @@ full log. The cause was found by reading, and that run was not repeated. Only a 
 
 ## Open
 
-- Nothing here has run on machines. Hosts between the load and the site's lower quartile cannot stay live in a merge; only their clients' moves help them.
+- On machines these quartiles and the cap by congestion stalled the merge, and [were replaced](pacing-under-noise.md). Hosts between the load and the site's median cannot stay live in a merge; only their clients' moves help them.
 - A subscriber that is 10 s behind leaves the quantile, so in a long merge more than the stated share can be ignored.
 - A log that a subscriber fills still makes its backlog custody at the others. Small clusters then refuse sends (`subscriberThatHasJustStalledBlocksNoSend`).
 - The grant needs a lead of the rate times one round, 0.1 to 0.3 s, in durable and undelivered backlog. At 4 million msg/s that is up to 800 MB, and more headers than `HeldQueue` caches.

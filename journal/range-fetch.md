@@ -76,12 +76,8 @@ Lateness is relative to the other requests of the same link, so a slow link caus
 
 ## Open
 
-- Nothing ran with more than 5 servers in a site on real processes. `LoadedMergeScenarioTest` with 20 servers converges in 8.5 s for a limit of 8.8 s. A run with 84 servers was
-  stopped after 9 s: its first 3 s delivered nothing, and the backlog then fell at 40% of the possible rate with no late range. The cause was not traced.
+- [Runs on machines](pacing-under-noise.md) changed the shares, the queries and the size of a piece.
 - Each stream that is fetched as ranges is visited in each tick, also behind a cut. Thousands of them were not measured.
-- Requests are planned for each changed stream in each cycle, which took 5.5% of a receiver's protocol thread on 4 cores.
 - A custodian without a link to the owner is reached through the owner's counterpart. That costs the source site a second transfer of those bytes.
 - Repairs still have their own range protocol in `repair`, with `Locate`. They could use this one.
 - The simulator's link does not come up with a round trip of 3 s, so the longest tested one is 1.2 s.
-- At b55b93bd, `bin/simulate --seed 383 --full-logs` misses the 30 s of convergence. Subscribers hold one site for up to 14 s, and the views merge after 17 s. A sequencer then searches 10 s for a damaged batch,
-  and the others keep it as known for 5 s more. Three had forgotten it when the run ended.

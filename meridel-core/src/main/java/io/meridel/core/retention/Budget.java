@@ -186,7 +186,11 @@ public final class Budget {
 
   /** Returns the backlog that all streams together may store ahead of its delivery. */
   public long getHeldBacklogLimitBytes() {
-    return Math.max(MIN_BACKLOG_UNITS * getUnitBytes(), (getPinnableBytes() + getHeldBytes()) / 4);
+    long spaceBytes = getPinnableBytes() + getHeldBytes();
+    long minBytes = MIN_BACKLOG_UNITS * getUnitBytes();
+    // A full log holds backlog in its reserve. Any other leaves half of its space to the sends.
+    return Math.max(
+        full ? minBytes : Math.clamp(spaceBytes / 2, getUnitBytes(), minBytes), spaceBytes / 4);
   }
 
   /** Returns whether deliverable backlog may stay held until the whole view has it. */
