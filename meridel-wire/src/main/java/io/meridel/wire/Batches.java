@@ -205,6 +205,13 @@ public final class Batches {
     listBuffers().forEach(SharedBuffer::release);
   }
 
+  @Override
+  public String toString() {
+    return "%d batches of %d bytes, %s:%d..%d"
+        .formatted(
+            size(), sumBytes(), Ids.format(getStream()), getFirstSequence(), getLastSequence());
+  }
+
   void write(WireWriter writer) {
     writer.writeVarint(size());
     for (int index = 0; index < size(); index++) {
