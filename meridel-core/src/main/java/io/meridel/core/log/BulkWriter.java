@@ -45,6 +45,9 @@ final class BulkWriter {
   private long unassignedBytes;
   private long queuedBytes;
 
+  /** The space that the queued batches may leave unused at the ends of segments. */
+  private long slackBytes;
+
   /** The capacity that the writes in progress add to the log, beyond their records. */
   private long extraCapacityBytes;
 
@@ -52,17 +55,8 @@ final class BulkWriter {
   private long nextSegment;
 
   /** Owns a reference to {@code batches}. */
-  private record Pending(Batches batches, int recordBytes, Consumer<Batches> onAppended) {
-    static Pending retain(Batches batches, Consumer<Batches> onAppended) {
-      int recordBytes = 0;
-      for (int index = 0; index < batches.size(); index++) {
-        RecordAppender.requireValidLength(batches.getLength(index));
-        recordBytes += computeRecordBytes(batches, index);
-      }
-      batches.retain();
-      return new Pending(batches, recordBytes, onAppended);
-    }
-  }
+  private record Pending(
+      Batches batches, int recordBytes, long slackBytes, Consumer<Batches> onAppended) {}
 
   /** Consecutive batches of the queue. Without a segment they go to the main segments. */
   private static final class Write {
@@ -107,11 +101,11 @@ final class BulkWriter {
 
   /** Returns the space for what is not in the log yet. */
   long getReservedBytes() {
-    return queuedBytes + extraCapacityBytes;
+    return queuedBytes + slackBytes + extraCapacityBytes;
   }
 
   void add(Batches batches, Consumer<Batches> onAppended) {
-    Pending pending = Pending.retain(batches, onAppended);
+    Pending pending = createPending(batches, onAppended);
     queue.add(pending);
     unassignedBytes += pending.recordBytes();
     queuedBytes += pending.recordBytes();
@@ -158,6 +152,26 @@ final class BulkWriter {
     queue.forEach(pending -> pending.batches().release());
     queue.clear();
     writes.clear();
+  }
+
+  private Pending createPending(Batches batches, Consumer<Batches> onAppended) {
+    int recordBytes = 0;
+    long pendingSlackBytes = 0;
+    for (int index = 0; index < batches.size(); index++) {
+      RecordAppender.requireValidLength(batches.getLength(index));
+      int size = computeRecordBytes(batches, index);
+      recordBytes += size;
+      // A segment of such records has less than one of them unused.
+      pendingSlackBytes += (long) size * size / Math.max(size, allocator.getSegmentBytes() - size);
+    }
+    batches.retain();
+    slackBytes += pendingSlackBytes;
+    return new Pending(batches, recordBytes, pendingSlackBytes, onAppended);
+  }
+
+  private void releasePending(Pending pending) {
+    slackBytes -= pending.slackBytes();
+    pending.batches().release();
   }
 
   private void startBulkWrite(int maxWriteBytes) {
@@ -247,9 +261,9 @@ final class BulkWriter {
     if (count == batches.size()) {
       return first;
     }
-    queue.addFirst(Pending.retain(batches.slice(count, batches.size()), first.onAppended()));
-    Pending removed = Pending.retain(batches.slice(0, count), first.onAppended());
-    batches.release();
+    queue.addFirst(createPending(batches.slice(count, batches.size()), first.onAppended()));
+    Pending removed = createPending(batches.slice(0, count), first.onAppended());
+    releasePending(first);
     return removed;
   }
 
@@ -269,7 +283,7 @@ final class BulkWriter {
       }
       for (Pending pending : write.pending) {
         pending.onAppended().accept(pending.batches());
-        pending.batches().release();
+        releasePending(pending);
       }
     }
     startWork();
