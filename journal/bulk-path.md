@@ -48,7 +48,7 @@ is the copy into the aligned buffer, which record headers between the batches ma
 
 ## The protocol thread
 
-It is the limit now. The profiles used batches of 60 messages of 200 bytes, with that thread alone on a core of a busy machine, where a
+It became the limit. The profiles used batches of 60 messages of 200 bytes, with that thread alone on a core of a busy machine, where a
 read from memory took 212 ns. Nearly all of its time is cache misses, so the profile is flat.
 
 | Change | Effect |
@@ -81,8 +81,8 @@ The simulator found two defects.
 | | Million msg/s | Steady seconds | Live p99, ms | Receiver's cores for each million |
 |---|---|---|---|---|
 | Release 0.3.0, with 12 million stored messages | 0.45 to 0.66 | | 334 to 422 | 5.4 to 7.1 |
-| Now. The first run was also the machine's first. | 1.12, 1.58 | 1.6 to 2.0 | 598, 363 | 4.1, 2.9 |
-| With four times the backlog work in a cycle. Dropped. | 1.55, 1.63, 1.49 | 1.5 to 2.1 | 324, 401, 393 | 2.8, 2.8, 2.9 |
+| With the bulk path. The first run was also the machine's first. | 1.12, 1.58 | 1.6 to 2.0 | 598, 363 | 4.1, 2.9 |
+| With four times the backlog work in a cycle | 1.55, 1.63, 1.49 | 1.5 to 2.1 | 324, 401, 393 | 2.8, 2.8, 2.9 |
 | An earlier commit, with 50 million messages, no filtered subscribers and no pacing | 1.71 | | 397 | 2.1 |
 
 The first 2 s after the heal deliver nothing. The protocol thread is then busy all the time, and takes about 30 µs for a batch, live traffic included. The goal allows 15 µs.
@@ -98,16 +98,9 @@ The first 2 s after the heal deliver nothing. The protocol thread is then busy a
 
 A source's node, generator and peer I/O threads took about 0.7 cores in all, of which 0.4 to 0.45 is the protocol thread with its live traffic. Its disk reads were not measured at this rate.
 
+[One answer at a time](backlog-by-answers.md) continues this work, and has the open items of the protocol thread.
+
 ## Open
 
-The shares are of the protocol thread's time, in the last profile with small messages.
-
-1. **Handle runs of consecutive batches, not batches.** A header is touched four times, and is cold each time: on arrival (4%), at admission with its 28
-   dependencies (10%), at the bulk commit (8%), and at delivery (11% without the marks). Admission, the commit's callback and `onAppended` could each run once for an answer.
-   The I/O thread could join an answer's dependencies.
-2. **Move the marks (12%) and the delivery record's encoding (3%) to a second thread,** as a pipeline stage after the order is fixed.
-3. **The space ledger and the trimmer (13%)** visit each batch three times, through the indexes of up to four interleaved segments. An index entry for a run of batches would serve them, the custody scan and subscribers.
-4. **Subscribers (10%)** look up and queue one batch at a time, and ticks take 10%.
-5. Delivery records repeat each header's runs, 84 MB/s at the goal, and the index copies them again. That also causes about ten checkpoints a second, each of which writes all active marks and the manifest.
-6. The first touch of the cache and the receive window takes about 1 s of the I/O threads at the start of a merge. Huge pages for direct buffers were not tried.
-7. On a real disk only a small merge has run. With direct writes, a subscriber that is behind the cache reads from the device, through four threads.
+1. The first touch of the cache and the receive window takes about 1 s of the I/O threads at the start of a merge. Huge pages for direct buffers were not tried.
+2. On a real disk only a small merge has run. With direct writes, a subscriber that is behind the cache reads from the device, through four threads.

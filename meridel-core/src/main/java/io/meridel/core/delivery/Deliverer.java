@@ -33,7 +33,7 @@ public final class Deliverer {
   private static final int MAX_RECORDS_PER_CYCLE = 4;
 
   /**
-   * The backlog that one cycle delivers, in runs. It takes about 1 ms, for which live work waits.
+   * The backlog that one cycle delivers, in runs. It takes about 2 ms, for which live work waits.
    */
   private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 16_384;
 

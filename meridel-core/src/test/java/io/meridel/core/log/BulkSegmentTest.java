@@ -212,6 +212,19 @@ final class BulkSegmentTest {
     assertThat(fixture.damagedRanges).containsExactly(new StreamRange(STREAM, 3, 3));
   }
 
+  @Test
+  void queuedBacklogReservesTheSegmentsThatItLeavesHalfEmpty() {
+    long appendableBytes = fixture.log.getBudgetedAppendableBytes();
+    for (long sequence = 1; sequence <= 8; sequence++) {
+      fixture.log.appendBacklog(
+          Batches.of(LogFixture.createBatch(STREAM, sequence, 1, LogFixture.SEGMENT_BYTES / 2)),
+          _ -> {});
+    }
+
+    assertThat(appendableBytes - fixture.log.getBudgetedAppendableBytes())
+        .isGreaterThanOrEqualTo(8L * LogFixture.SEGMENT_BYTES);
+  }
+
   private void queueBacklog(int batchCount) {
     List<Batch> batches =
         LongStream.range(nextSequence, nextSequence + batchCount)
