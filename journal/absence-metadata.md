@@ -51,8 +51,14 @@ sessions are examined, and attached ones that are behind. The first idea was to 
 The check of limits listed and sorted all segments. It now does so only if an unfiltered copy exists.
 
 **Flapping.** Five real servers at three sites ran for 4 minutes with a sixth down, links that changed every 1 to 5 s, and six apps with outboxes that moved between sites. A server had 6 streams before, and 13 after both 2 and 4 minutes.
-Tokens stayed at about 140 characters, and no message was lost or repeated. Its heap grew from 14 to 27 MiB, mostly in batch headers and locations, of a log that had not turned over. That was not examined further.
+Tokens stayed at about 140 characters, and no message was lost or repeated. Its heap grew from 14 to 27 MiB, mostly in batch headers and locations, of a log that had not turned over.
 The p99 within a site was 5 to 7 s. The cores were shared, and one site had no second server while it was cut off, so that figure says little.
+
+A second run of 8 minutes explains the heap. Its histogram grew from 14 to 42 MiB, but up to 13 MiB were filler arrays, which are dead space that the serial collector does not compact. Without them it had 14, 21, 26, 27 and 29 MiB, two minutes apart.
+The cache of recent batches was full after 4 minutes, at about 8,500 headers. The last 2 MiB were mostly arrays and batch locations. The p99 was again 7 s, with the same site of one server.
+
+**A returning server.** With five real servers on 4 overloaded cores, one was down while 20 budgets of payload passed, 1.3 GB. The servers of its site, which sent 0.5% of that, pinned 11 to 16 MiB of their 64. It was back in the view 33 s after its start,
+and its site's live p99 stayed at 90 to 184 ms. Its rate was not compared with a merge on the same cores.
 
 ## Checkpoints, the manifest and small segments
 
@@ -70,15 +76,15 @@ One run each, on tmpfs and two cores that other work shared. A cycle is the prot
 | 100 | 17.3 million | 100,785 | 10,177 | 13.6 | 308 | 38 | 5.1 | 28 | 88.6, 83.8 | 259 |
 | Before (273393ce): 1, 10, 50 | | | 4,526, 6,309, 9,630 | the same | 327, 342, 337 | **191, 308, 322** | 5.8, 3.0, 2.7 | 28 | the same | 157, 166, 204 |
 
-An earlier run of nearly the same code, under more load, had a cycle of 51 ms at 50 periods. Restart times follow the machine's load: 1.4 s in a quiet minute. The rest of the pinned bytes are 13 checkpoints and the reserve for one.
+An earlier run of nearly the same code, under more load, had a cycle of 51 ms at 50 periods. Restart times follow the machine's load: 1.4 s in a quiet minute. The rest of the pinned bytes are mostly checkpoints.
 The checkpoint grows by 0.55 KB for each new stream ([streams](long-absence.md)).
 
-The old version's segments did not grow faster than the new one's here, up to the 50 periods that it ran. Only about one segment in ten has custody, and third copies dominate both counts. The gain of merging by itself is in
+The old version's segments did not grow faster than the new one's here, up to the 50 periods that it ran. Few segments have custody, and third copies dominate both counts. The gain of merging by itself is in
 `ReclaimerTest`: 1,200 segments that each keep a small batch become fewer than 120.
 
 | Change | Why, and what else was considered |
 |---|---|
-| The state is encoded on the checkpoint's thread | The protocol thread only lists references, which takes about 3 ms for 20,000 copies. |
+| The state is encoded on the checkpoint's thread | The protocol thread only lists references, which was 9% of its samples with 20,000 copies. |
 | Only the newest state and the baseline are in memory | All 12 were, up to 64 MiB, so that the scrub could repair their files. A candidate is optional: it is read when it becomes the baseline, and dropped if it is damaged. A start decodes only its first fields. |
 | The manifest takes edits | With a plain log of edits, damage in the last one looks like a torn write. The start would then delete the files that it names, and the older ones are gone. So the header has the committed length, and a commit takes two syncs. |
 | Neighbouring compacted segments are merged | Merging pairs of similar size leaves sizes of 1, 3, 1, 3 unmerged for ever. A window in which no input exceeds a third of the sum has no such pattern. Scans that list the segments once, as the hand-over of custody does, would have missed moved batches. They now look up a vanished segment by its ranges. |
@@ -93,6 +99,7 @@ and also counted the reserve for the next checkpoint as pinned. That reserve is 
 
 ## Open
 
+- The rate of a returning server on idle cores, beside that of a merge.
 - The new streams of restarted sequencers stay in the heap and in each checkpoint (K28).
 - Each checkpoint has every copy and session of the cluster. With 20,000 copies its thread was busy for about 70% as long as the protocol thread.
 - The search for the floor's next step reads indexes on the protocol thread. On a disk whose indexes are not cached, that was not measured.
