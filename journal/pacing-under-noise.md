@@ -21,6 +21,17 @@ And each ejection opens a stream, so a backlog has 40 to 270 streams, of which a
 | d9732bda | A rate limit; the transfer follows delivery; a total minimum rate | 54 s for a limit of 24 s **at the full load**, with a live p99 of 991 ms at the median server |
 | The same, after the hot site was alone for 85 s, with kills | | 130,000 to 220,000 msg/s, and **no convergence in 128 s** for a limit of 38 s |
 
+## Simulated runs
+
+`LoadedMerge` with 84 servers in 14 sites, one seed each. Its 130 msg/s stand for the real load, so the limits in bytes never bind, and it showed none of the faults of the shares. It was not run with 320 servers after these changes.
+
+| Scenario | Limit | The last normal host converged | Live p99 of the normal hosts: median, worst |
+|---|---|---|---|
+| Even split of 12 s, with lower quartiles | 12.9 s | 21 s, at the minimum rate | |
+| The same with medians | 12.9 s | 13.5 s | 470, 560 ms |
+| The hot site alone for two log budgets | 14.7 s | 16.5 s | 440, 670 ms |
+| Pausing hosts, a split of 16 s, and three kills, one in a site of two | 17.2 s | 31.3 s | 840, **3,690 ms** |
+
 ## Whom a view follows
 
 A fluid model ran the real `GrantWindow` for 161 hosts with lognormal speeds and pauses, fitted by eye to the first run. Its median host takes 252,000 msg/s, a fifth of which is live. It has no minimum rate. Four seeds each:
