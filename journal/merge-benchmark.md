@@ -106,10 +106,33 @@ its report: there is no live latency and no final count. The cores waited 2,375 
 
 The checker of a subscriber to everything also found a real defect in an unreleased build: a frame on a stripe shifted the batches by one (f380210c).
 
+## With backlog handled by answers
+
+One machine ran these on 28b859f2, once each and in this order. The first run was also the machine's first. Short runs have 20 million generated messages. The limit is 5 million msg/s: 4 s, 8 s and 200 s.
+
+| | Short | Short | TLS | Disk | To everything | 50,000 live | 40 million stored | A billion |
+|---|---|---|---|---|---|---|---|---|
+| Seconds | 18.7 | 14.5 | 14.0 | 12.6 | 18.7 and 22.5 | 13.6 | 24.9 | 390.1 |
+| Live p99, ms | 672 | 418 | 498 | 266 | 5,603 | 1,876 | 549 | 1,303 |
+| Seconds that the cores waited for the hypervisor | 31 | 54 | 5 | 2 | 2 | 2 | 8 | 69 |
+| Wide-area bytes, times the stored size | 1.47 | 1.89 | 1.49 | 1.10 | 1.59 | 1.59 | 1.01 | 1.03 |
+| Seconds of waiting for the protocol thread | 7.2 | 9.9 | 8.2 | 2.7 | 6.5 | 7.9 | 11.7 | 287 |
+| For a grant | 8.7 | 3.5 | 3.8 | 7.2 | 9.9 | 4.0 | 10.8 | 78 |
+| For the disk | 2.6 | 1.2 | 1.7 | 2.6 | 2.1 | 2.0 | 1.7 | 10 |
+| **The first receiver's cores for a million msg/s** | 4.68 | 3.06 | 3.66 | 2.94 | 4.39 | 3.22 | 3.61 | 2.32 |
+| Protocol thread | 0.48 | 0.41 | 0.41 | 0.39 | 0.74 | 0.40 | 0.37 | 0.29 |
+| Peer sockets | 1.27 | 0.69 | 1.27 | 0.79 | 0.66 | 0.74 | 1.13 | 0.71 |
+| Matcher and decompression | 0.71 | 0.63 | 0.62 | 0.58 | 0.58 | 0.64 | 0.64 | 0.63 |
+| Client sockets | 0.31 | 0.20 | 0.23 | 0.18 | 0.82 | 0.24 | 0.23 | 0.13 |
+| Bulk writes and checkpoints | 1.06 | 0.43 | 0.44 | 0.32 | 0.36 | 0.42 | 0.71 | 0.32 |
+| Garbage collector | 0.20 | 0.12 | 0.12 | 0.12 | 0.10 | 0.15 | 0.16 | 0.12 |
+
+The first run and the stored one spent over half of a receiver's time in the kernel, against under a third in the others. They are the two that touched new memory of the virtual machine, and both took 7 s to reach their speed.
+In the billion, the lowest heap after a collection was 690 to 729 MB in each full minute after the first. Collections paused a receiver for 17 s in all, and for at most 66 ms.
+
 ## Open
 
-- 4 million msg/s needs a protocol thread that is three times cheaper for a batch. Its profile is flat: delivery 14%, of which marks half; retention 11%; subscriptions 7%; appending 6%; ticks 19% on a slow machine.
-- The filtered subscribers cost about 0.7 cores for a million, of which decompression is 0.5. So 1 core for a million is out of reach in this scenario without smaller compression frames.
-- The live p99 of 313 to 479 ms was not traced. It is no better than that of 0.3.0.
-- The default size of 40 million stored messages has been prepared, but no such merge has run to its end. Repeat the billion with a `--timeout` of 20 minutes.
-- All figures have 5,000 live msg/s. The railway's 150,000 take more of the protocol thread.
+- The protocol thread is still the limit, and [the other threads](subscribers-in-a-merge.md) take 2 cores for a million.
+- Live messages waited 1.3 and 1.9 s at the receivers when two of these merges ended. That was not traced.
+- Most short generated merges carried half of their backlog twice, or more. That was not traced either.
+- No run has the railway's 150,000 live msg/s.

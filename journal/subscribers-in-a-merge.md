@@ -26,7 +26,7 @@ The matcher and the sockets add 5 ms. Two stages have the rest.
 Reads from disk were limited to 8 MiB in flight and complete once in a cycle, which was slower than the merge. So the reader stayed behind until pacing had slowed the merge.
 
 Our first guess was the limits of one poll, 256 events and 8 MiB, and a journal record that was loaded from disk although it was still decoded in memory. All three were changed, and the second column shows that it was not enough.
-The cache now keeps 1.2 s of backlog, and a reader may have a whole window in flight.
+The cache now keeps 1.2 s of backlog, and a reader may have a whole window in flight. The stages were not traced again. In the [later runs](merge-benchmark.md#with-backlog-handled-by-answers) a steady merge of 2.6 million msg/s had a p99 of about 260 ms.
 
 **A live batch waits for backlog that the other receiver has delivered first.** Nearly all waits of over 80 ms before delivery were for a missing dependency, for up to 420 ms. One member can be ahead by the
 whole lead of the grant, and a saturated protocol thread needs that long to follow.
@@ -35,8 +35,8 @@ Collections pause a receiver for about 20 ms, twice a second, and for up to 115 
 
 ## A subscriber to everything
 
-It read 0.9 million msg/s, and 69% of its batches came from disk. A merge [ignores its slowest subscribers](nothing-waits-for-the-slowest.md), so this one fell behind, left the cache, and was then limited
-by the reads above. Its live messages queue behind the backlog in the same subscription. The client was not the limit: its busiest thread used 0.43 cores.
+It read 0.9 million msg/s, and 69% of its batches came from disk. A merge [ignores its slowest subscribers](nothing-waits-for-the-slowest.md), so this one fell behind, and left the cache. Its live messages
+queue behind the backlog in the same subscription. We blamed the 8 MiB of reads in flight, but twice that changed nothing: 0.89 million msg/s, and a p99 of 5.6 s. The client's busiest thread then used 0.68 cores.
 
 ## Cores
 
@@ -74,7 +74,9 @@ A preloaded library copies each file at the start of its sync, and each director
 Recording at the sync needs no hook for writes, so it also covers direct I/O and calls that bypass the preloaded symbols. It does not produce an order of renames that lies between the two.
 
 30 failures of one receiver, of its site, or of all servers dropped 15,143 sectors. No log was damaged, no count of delivered messages fell, and the subscriber got every stored message once.
+With 2 failures, the test detects a bulk write without its sync. It missed a missing sync of the directory in its one such run.
 
 ## Open
 
+- What limits a subscriber to everything behind the cache is not known. It also waited 803 times for a journal record from disk.
 - The lead of the grant is not bounded by the time that live batches wait for it.
