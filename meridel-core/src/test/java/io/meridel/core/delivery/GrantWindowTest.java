@@ -68,9 +68,11 @@ final class GrantWindowTest {
     // Admission would throttle at a tenth of the capacity.
     congestingRate = CAPACITY / 10;
     runSeconds(3, CAPACITY);
-    assertThat(runSeconds(5, CAPACITY).utilization()).isBetween(0.001, 0.1);
+    for (int second = 0; second < 5; second++) {
+      assertThat(runSeconds(1, CAPACITY).utilization()).isBetween(0.001, 0.1);
+    }
     congestingRate = Double.POSITIVE_INFINITY;
-    runSeconds(2, CAPACITY);
+    runSeconds(1, CAPACITY);
     assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.9);
   }
 

@@ -47,8 +47,6 @@ class CheckpointGrowthScenarioTest {
   void stateFromAServerWithMoreSpaceStaysWithinBudget() {
     SimulatedServer large = scenario.getServer("site1-2");
     large.raiseBudget(16 << 20);
-    // Such a state also causes early refusals, whose check would end the run before the excess.
-    scenario.simulation.getSettings().spaceCheckIntervalMicros = 3600 * SECOND;
     runBurst(65, 800, large);
   }
 

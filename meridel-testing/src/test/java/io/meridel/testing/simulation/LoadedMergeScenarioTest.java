@@ -16,7 +16,12 @@ class LoadedMergeScenarioTest {
   @Test
   @Tag("long")
   void mergeOfTwentyServersEndsWithinTwiceItsLimit() {
-    checkMerge(new LoadedMerge(new LoadedMerge.Options(4, 20, 12 * SECOND)));
+    LoadedMerge merge = new LoadedMerge(new LoadedMerge.Options(4, 20, 12 * SECOND));
+    checkMerge(merge);
+    assertThat(merge.hosts)
+        .as("servers that converged within twice the limit of their own side")
+        .filteredOn(host -> host.convergenceMicros <= 2 * merge.computeLimitMicros(host))
+        .hasSizeGreaterThanOrEqualTo(merge.hosts.size() * 3 / 4);
   }
 
   /** With 320 servers, each of these takes half an hour and a heap of 12 GB. */

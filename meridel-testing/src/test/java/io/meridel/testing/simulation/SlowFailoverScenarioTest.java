@@ -9,6 +9,8 @@ import io.meridel.wire.peer.RoutedFrame;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients leave a server that still runs, with messages for which it has given no frontier. */
 class SlowFailoverScenarioTest {
@@ -19,6 +21,8 @@ class SlowFailoverScenarioTest {
 
   @Test
   void onlyThePreviousServerIsAskedAndOnceForAllClients() {
+    // The site is asked too until the next server has learned that the previous one is ready.
+    scenario.runFor(SECOND);
     List<SimulatedServer> askedServers = new ArrayList<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) -> {
@@ -50,6 +54,42 @@ class SlowFailoverScenarioTest {
 
     assertThat(messages).allMatch(message -> message.isStored() && !message.isHeld());
     assertThat(simulation.getCounters().get("side streams")).isZero();
+  }
+
+  /** The previous server restarts in another site's component, without the hold's other copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseFollowsTheHoldAfterARestartOfThePreviousServer(boolean hasNewDisk) {
+    List<SimulatedServer> remoteSite = simulation.getSite(2);
+    List<SimulatedServer> sitePeers =
+        simulation.getSite(1).stream().filter(peer -> !peer.equals(previous)).toList();
+    SimulatedServer target = remoteSite.getFirst();
+    SimulatedClient client = simulation.addClient(target);
+    client.moveTo(previous);
+    client.refreshFrontier();
+    Runnable healSites = scenario.isolate(remoteSite);
+    SentMessage hold = scenario.publishAndWait(simulation.addClient(previous));
+    Runnable healPeers = scenario.isolate(sitePeers);
+
+    SentMessage release = client.publish();
+    client.moveTo(target);
+    Runnable resumeTarget = target.pause();
+    previous.losePower();
+    if (hasNewDisk) {
+      previous.wipeDisk();
+    }
+    previous.start();
+    healSites.run();
+    scenario.runFor(10 * SECOND);
+    resumeTarget.run();
+    simulation.waitUntil("the release is stored", 10 * SECOND, release::isStored);
+    assertThat(release.isHeld()).isEqualTo(hasNewDisk);
+    healPeers.run();
+    scenario.finish();
+
+    assertThat(scenario.getSubscriber(target).getDeliveries())
+        .extracting(SimulatedSubscriber.Delivery::message)
+        .containsExactly(hold, release);
   }
 
   private List<SentMessage> moveClients(int count) {
