@@ -13,6 +13,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Finding the sustained rate on separate machines](rates-on-machines.md)
 - [First runs on separate machines](first-runs-on-machines.md)
 - [Overload and merges on 88 machines](admission-on-machines.md)
+- [Range fetch and quantile pacing on machines](range-fetch-on-machines.md)
 - [Earlier figures on machines](earlier-figures-on-machines.md)
 - [What the fixes of 0.3.0 cost in throughput](cost-of-0.3.0.md)
 - [Three slow results, and what the machine had to do with them](machine-noise.md)

@@ -51,3 +51,29 @@ Of the deleted files it read mostly the test names. "Ran" means that it ran the 
 | `DataDirectoryFixtureTest` | It no longer resends the first message. | That needed a name. `NamedProducerFixtureTest` resends QoS 2 messages of 0.3.0. No test resends into the directories of 0.1.0 or 0.2.0. |
 | `TrackAuthorityTest` | No count of applied messages across kills | The example has no stored state now. In the changelog. |
 | `BacklogCreditPoolTest`, `LinkRatesTest`, `TransferLeadEstimatorTest`, `senderWithLongLead...`, `MarkMapTest` | Deleted with their classes | The scenarios with slow disks and the two rules of `BacklogScenarioTest` are unchanged. The first test's bounds on a disk's queue, 40 ms at 95% utilization, have no successor. |
+
+## Second review: 10d1dc85, c54edccc, and 273393ce to e3b1a59a
+
+A model that wrote none of these changes read their diffs. "Ran" means one run of the earlier form against f9fc9cda or later.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `GrantWindowTest.yieldsToCongested...` | The congestion follows the merge's rate, where it was constant. It took a mean of 5 s, and allowed 2 s for the recovery. | **Weaker.** The 1 s of both is restored, and passes. Ran: at a constant ratio of 0.9 the merge still has 53% of its rate in the fourth second, for a limit of 10%. The [new controller](pacing-under-noise.md) yields that slowly. |
+| `LoadedMerge` | A hot site, and 130 messages a second for 560. Both sides got the limit of the larger backlog. | **Weaker** for one side, with 11.8 s for 5.9 s. Restored for 20 servers. Ran: the earlier model passes too, with 8.3 s for a limit of 8.8 s. |
+| `CheckpointGrowthScenarioTest`, K19 | `SpaceOracle` was disabled. | **Weaker**, and restored. Ran: the expected failure has its exact message with the oracle. |
+| `ExchangeTableTest` | 30 s for four handshake timeouts | A changed promise, in the changelog. It checks the exact millisecond. |
+| `StallDetectorTest`, formerly `DeadFlowDetectorTest` | A timeout of 280 to 320 ms for 400 to 500 | It follows a new design, and no longer requires that the acknowledgement of a retransmission has time to arrive. |
+| `StripeWriterTest` | 4 queued batches for 2 | The bound doubled in the product, and the count is still exact. |
+| `PromiseChecks` | A merge benchmark that times out checks only P9 and P12 at its end. | The other final checks need convergence. Every other run keeps them. |
+| `ReclaimScenarioTest.slowRead...`, `SeedVariationScenarioTest` | An expected failure may occur at any of four seeds, and a search starts at 41. | Sound: both look for a known failure, with the same limits. |
+| `OutboxRetainedOracle`, `OutboxWorkload` | The retained check is by message id, with renewals. | Stricter: it adds repeatable holds and equal states, and a missing hold needs a message that may replace it. |
+| `BadDiskScenarioTest`, `FileOutboxTest`, `OutboxTest`, `CrashModelTest`, `BulkTransferTest`, `DelayBoundScenarioTest`, `OutboxRelayTest` | Exactly the freed segments for any four; an empty file; merges; power failures; one expected failure less | Stricter |
+| `ReclaimerTest`, `ClientMoveScenarioTest`, `SubscriberTest`, `DisabledRuleTest`, the simulated transport and the fixtures | The clock starts after the restart lease; the check that real clients get; the same messages from four threads; the same 5,000 seeds in another order; new interfaces | As strict |
+
+The reviewer changed one test itself, **which nobody has checked**. `onlyThePreviousServerIsAskedAndOnceForAllClients` failed, because the next server had not yet learned
+that the previous one was ready after the cluster's start. It now starts 1 s later.
+
+**The query to the previous server (8275edd0)** keeps the causal order. It is sent after the check starts, and only a ready server answers, with its durable deliveries.
+The answer omits runs that are acknowledged and not delivered, but no app has their outcome. The answer of a new disk does not count. `SlowFailoverScenarioTest` now has a power failure and a new disk, and the
+latter fails if that answer counts. A server that alone is put back to an older copy of its directory, and is cut off from the hold's other copies, does let a release overtake the hold.
+Ran: the site check alone does the same. The manual permits a restore only after the loss of all servers.
