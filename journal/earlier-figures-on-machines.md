@@ -76,3 +76,23 @@ A reroute takes about 100 ms until a standby is known to be ahead and one round 
 40 ms until a batch is sealed. Every message that depends on the rerouted stream waits too.
 Each of the ten heap samples pauses one server for about 110 ms. See the
 [attempts](relative-routing.md).
+
+## Release 0.2.0: 88 servers at the peak rate
+
+One server and one recorder run on each host of 6 cores, with TLS and `logBudget=6GiB`; half have `directIo=true`. The first of 14 sites has 23 servers
+and sends half. The sites form four groups that are 20 to 80 ms apart. One run:
+
+```sh
+bin/railway-run ... --apps 2800 --warmup 1 rate:30:300000 steady:60 split:20 steady:70 rate:25:5000
+```
+
+| Phase | Delivered at the median server, msg/s |
+|---|---|
+| 300,000 msg/s offered to cold JVMs | 101,000 after 10 s, then 132,000 to 138,000 |
+| 150,000 offered | 129,000 to 140,000; the rest is refused |
+| Merge after an even split of 20 s | 89,000 to 165,000. It ends only after the load falls. |
+
+**The run fails.** 24 hosts measured below 150,000 msg/s, and 70 lost over a third of their CPU time to the hypervisor in some 10 s. The slowest were up to 48 s
+late and left the view, and most intervals exceeded 1 s among the other hosts too. All 88 servers and 87 subscribers ended with the same 24,446,492 messages.
+One subscriber fell about 5 million messages behind and ended with `cursor_trimmed`. A server used 1.3 cores with either kind of write, and the busiest sent 1.65 times what it received.
+The [journal](admission-on-machines.md) has runs with a warm-up, in which the median server carried 150,000 msg/s.

@@ -58,3 +58,71 @@ Commit bf8746a1, 6 GiB. Only the streams that are delivered next now share the l
 | Safety | All 92 servers delivered the same 23,770,818 messages, with no violation. |
 
 Admission halved the load 2 s after the heal, when almost no backlog had been delivered. The fetch was not paced, and took 400,000 messages in 5 s through tunnels on the same cores.
+
+## 92 machines: the load stays
+
+Both runs have 3 GiB, so the oldest part of the even split's backlog is soon only at its custodians. The hosts differed between the runs, which therefore do not compare the commits.
+
+| | 6e1c3744: the transfer follows delivery, and [the loop is broken](overload-collapse.md) | 071875dd: [a controller of its own](pacing-under-noise.md) |
+|---|---|---|
+| Median capacity, msg/s; withheld cores | 319,000; 0.5 | 209,000; 0.5 |
+| Even split: limit; converged | 24 s; 54 s at 50%, 75% and 90% | 69 s; the hot side after 51 s. The other lacked 1.7 million when the run was stopped, 60 s after the heal. |
+| Stored in the merge, msg/s | 149,938 | 146,930 |
+| Live p50 and p99 at the median server, ms | 189, 991 | 336, not measured |
+| Hot site alone for 85 s, with 5 kills | Not converged after 128 s, for a limit of 38 s | Not run |
+
+The first went on through flapping and 300,000 msg/s with no collapse. 91 servers ended with the same count. The other had lost half of its processor time, and was 36 million behind.
+
+## 320 machines
+
+Commit 071875dd with 10,240 publishers and `logBudget=3GiB`, where 0.3.0 had 6 GiB. Six sites have 25 servers, seven 24, and site14 has 2. The median host measured 218,000 msg/s, and 32 less than the load.
+
+```sh
+bin/railway-run ... --startup 35 --apps 10000 steady:15 split:40 steady:95 hot-site:85 steady:12 \
+    kill:6:site14-1,site1-1,site1-12,site3-7,site8-1,site10-4,site12-9 steady:135 flap:20 steady:20 rate:15:300000 steady:12 rate:25:5000
+```
+
+**The backlog now shrinks under the full load, but neither merge is shown to end within twice its limit, and live p99 exceeds 1 s at too many servers.**
+The schedule was too short: it allowed for the limits at 252,000 msg/s, so the next fault began before each merge had ended, and before twice its limit.
+
+| | Steady | Merge after the even split | Merge after the hot site was alone, with 7 kills |
+|---|---|---|---|
+| Backlog; limit | | 4.5 million; 66 s | 6.4 million; 94 s |
+| Converged: 50%; 75% and 90% | | 31 s, which is the hot side. The other still lacked 1.8 million after 95 s. | None after 153 s. About 1.3 million were left. |
+| Time that its last rate would have taken, by computation | | About 130 s, or twice the limit | About 180 s, or nearly twice the limit |
+| Stored, msg/s | 150,076 | 150,018 | 149,852 |
+| Delivered at the median server that lacked most, msg/s | 149,666 | 177,000 | 184,000 |
+| Live p99 at the median server, in each 10 s | 373 to 469 ms | 553 to 918 ms | 489 to 1,057 ms |
+| Servers over 1 s, in each 10 s | 1 to 4 | 12 to 115 | 14 to 221 |
+| Worst server | 3.9 s | 7.4 s | 14.7 s |
+| **Cores of the mean host that lacked most** | | | |
+| Server computing | 0.50 | 0.60 | 0.55 |
+| Server in the kernel | 0.30 | 0.34 | 0.30 |
+| Of those two, the protocol thread | 0.35 | 0.39 | 0.41 |
+| Apps | 0.77 | 0.73 | 0.73 |
+| Tunnels and the rest | 0.91 | 0.97 | 1.04 |
+| Withheld by the hypervisor | 0.64 | 0.46 | 0.52 |
+| **Idle,** and waiting for the disk | 2.63, 0.15 | **2.68,** 0.15 | **2.62,** 0.16 |
+| Backlog waited for: a grant; the thread; a range | | **91%**; 6%; 1% | **93%**; 4%; 1% |
+
+Steady traffic improved on 0.3.0: a server takes 0.80 cores where it took 0.91, and installed no view in 15 s. The aim is 0.45 cores.
+
+**Why it waited.** The hosts were 45% idle, and nearly all waited for the grant of their view. We see three causes, and have not separated them:
+
+1. The far side delivered less than it received for the first 15 s after the heal, so its backlog first grew by 0.9 million. The hot site's merge started as slowly.
+2. The rate limit swung tenfold within seconds at the one server whose log we read, at a congestion that was mostly under 20%. A view follows the lower of many such limits.
+3. Most logged stalls, 813 of them, were for a range with one or two known holders. Every site asks the same two custodians for the same chunk at the same time, and the median host measured less than two copies at the rate of the merge.
+   Sites could take a chunk from each other, or custody could use smaller chunks.
+
+**Later phases.** They began with over a million messages of backlog, so they say little about flapping or overload alone. In the flapping, p99 was 1.4 s at the median server. Offered 300,000 msg/s, the cluster stored 263,000.
+It refused 429,851 sends from the end of the flapping on. It did not collapse: 90% of the servers had converged 5 s after the load fell to 5,000 msg/s, and 10 s later the median view had 314 members.
+
+**The tail.** site4-7 was 3.8 million behind when the run ended, and the recorder of site2-1 had not finished. We did not trace either.
+
+**Safety.** 319 servers ended with 73,945,143 messages. The 318 finished subscribers had them all, with no duplicate and no wrong order.
+
+## Open
+
+1. The three causes above, the ramp first.
+2. The next schedule needs 150 s after the even split and 210 s after the hot site, and flapping and overload in a run of their own.
+3. A server that is far behind fetches slowly from its two custodians.
