@@ -115,20 +115,24 @@ class EmulatedLink:
 
     @contextlib.contextmanager
     def follow_schedule(self, schedule: dict[float, LinkSettings]) -> Iterator[None]:
-        """Applies each of the settings at its number of seconds from now, while the block runs."""
-        self.apply_settings(schedule[0])
-        timers = [
-            threading.Timer(seconds, self.apply_settings, [settings])
-            for seconds, settings in schedule.items()
-            if seconds > 0
-        ]
-        for timer in timers:
-            timer.start()
+        """Applies each of the settings once that many more megabytes have gone forward."""
+        start_bytes = self.read_totals()[0].transmitted_bytes
+        finished = threading.Event()
+
+        def apply_changes() -> None:
+            for megabytes, settings in schedule.items():
+                while self.read_totals()[0].transmitted_bytes < start_bytes + megabytes * 1e6:
+                    if finished.wait(0.01):
+                        return
+                self.apply_settings(settings)
+
+        thread = threading.Thread(target=apply_changes)
+        thread.start()
         try:
             yield
         finally:
-            for timer in timers:
-                timer.cancel()
+            finished.set()
+            thread.join()
 
     def time_plain_transfer(self, byte_count: int) -> float:
         """Returns the seconds from the SYN of one BBR connection to its last byte's arrival."""

@@ -137,7 +137,7 @@ final class BacklogFetcher {
   /** Repeats the requests whose frames from or to {@code peer} may be lost. */
   void restartAll(Peer peer) {
     for (OpenRequest request : services.requests().listRequests()) {
-      if (request.path.peer().equals(peer)) {
+      if (request.path.peer().equals(peer) && !request.isLinkBusy()) {
         getBacklog(request).getTransfers().cancel(request);
       }
     }

@@ -19,6 +19,7 @@ import io.meridel.core.runtime.DelayController;
 final class LinkWindow {
   private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
   private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
+  private static final double FULL_RATE_SHARE = 0.6;
   private static final int REQUESTS_PER_WINDOW = 8;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
@@ -40,13 +41,16 @@ final class LinkWindow {
   private final String site;
   private final LinkLimit limit;
   private final LinkController controller;
+  private final RouteDelayProbe probe = new RouteDelayProbe();
   private long inFlightBytes;
   private long lastRequestBytes;
   private long nextRequestAt;
   private long roundTripMicros;
+  private long minRoundTripMicros = Long.MAX_VALUE;
   private long delayMicros;
   private double growthBytesPerSecond;
   private double arrivalBytesPerSecond;
+  private double peakBytesPerSecond;
   private long answeredAt;
   private long usedAt;
 
@@ -78,6 +82,7 @@ final class LinkWindow {
   /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
   boolean isOpen() {
     if (!limit.isOpen()
+        || probe.isDraining(inFlightBytes)
         || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
@@ -97,6 +102,7 @@ final class LinkWindow {
   void onRequest(long byteCount, long pathRoundTripMicros) {
     limit.onRequest(byteCount);
     roundTripMicros = pathRoundTripMicros;
+    minRoundTripMicros = Math.min(minRoundTripMicros, roundTripMicros);
     usedAt = context.getNow();
     lastRequestBytes = byteCount;
     nextRequestAt =
@@ -109,14 +115,17 @@ final class LinkWindow {
   }
 
   /**
-   * Takes an answer that has met {@code pathDelayMicros} in queues of the network, or {@code
+   * Takes an answer that has met {@code measuredDelayMicros} in queues of the network, or {@code
    * totalDelayMicros} with the task queues of the servers.
    */
-  void onAnswer(LinkController.Arrival answer, long pathDelayMicros, long totalDelayMicros) {
+  void onAnswer(LinkController.Arrival answer, long measuredDelayMicros, long totalDelayMicros) {
+    double timeConstantMicros = (double) Math.max(SECOND, 2 * roundTripMicros);
     arrivalBytesPerSecond =
-        arrivalBytesPerSecond * Math.exp(-(double) context.getAge(answeredAt) / SECOND)
-            + answer.length();
+        arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
+            + answer.length() * (SECOND / timeConstantMicros);
+    peakBytesPerSecond = Math.max(peakBytesPerSecond, arrivalBytesPerSecond);
     answeredAt = context.getNow();
+    long pathDelayMicros = removeRouteDelay(measuredDelayMicros);
     // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
     long ownMicros = (long) (answer.length() / arrivalBytesPerSecond * SECOND) - MAX_REQUEST_MICROS;
     long waitMicros =
@@ -126,7 +135,7 @@ final class LinkWindow {
       // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
       delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
     }
-    controller.update(context.getNow(), answer, delayMicros, roundTripMicros);
+    controller.update(context.getNow(), answer, delayMicros, roundTripMicros, arrivalBytesPerSecond);
   }
 
   /**
@@ -141,6 +150,23 @@ final class LinkWindow {
             * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
             * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
             / SECOND);
+  }
+
+  /**
+   * A longer route delays both directions and leaves the link underused. A queue that live traffic
+   * has built must not be taken for one.
+   */
+  private long removeRouteDelay(long measuredMicros) {
+    boolean mayProbe =
+        !site.equals(context.getSelf().site())
+            && arrivalBytesPerSecond < FULL_RATE_SHARE * peakBytesPerSecond
+            && roundTripMicros - minRoundTripMicros > 3 * measuredMicros / 2
+            && 4 * growthBytesPerSecond < peakBytesPerSecond;
+    return probe.filterDelay(
+        context.getNow(),
+        measuredMicros,
+        mayProbe ? controller.computeHighDelay() : Long.MAX_VALUE,
+        roundTripMicros);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.meridel.core.backlog;
 
 import io.meridel.core.stream.StreamState;
+import io.meridel.wire.peer.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** A request of this server whose range has not arrived in full. */
@@ -48,5 +49,10 @@ final class OpenRequest {
     this.firstSequence = firstSequence;
     this.sentAt = now;
     this.heardAt = now;
+  }
+
+  /** Returns whether an answer of the peer is crossing the link, and others would wait behind it. */
+  boolean isLinkBusy() {
+    return !path.peer().isLocal() && path.peer().isReceiving(Lane.BACKLOG);
   }
 }

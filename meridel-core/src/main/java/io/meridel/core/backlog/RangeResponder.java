@@ -309,7 +309,7 @@ final class RangeResponder {
     long waitMicros =
         context.getAge(range.advancedAt)
             - 2 * services.links().getMaxRoundTrip()
-            - services.links().getPathAllowance(range.getStream().getSite());
+            - services.links().getTransferAllowance(range.getStream().getSite());
     if (range.hasLostPeer()) {
       close(range);
     } else if (upstream != null) {

@@ -118,7 +118,7 @@ final class StreamBacklog {
   /** Returns whether a batch that a reachable server has is urgently needed and does not arrive. */
   boolean isStalled() {
     return transfers.measureStallMicros()
-            > SECOND + services.links().getPathAllowance(stream.getSite())
+            > SECOND + services.links().getTransferAllowance(stream.getSite())
         && hasHolder(stream.getReceived() + 1);
   }
 

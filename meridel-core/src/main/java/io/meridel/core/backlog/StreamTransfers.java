@@ -11,7 +11,6 @@ import io.meridel.core.stream.StreamRange;
 import io.meridel.core.stream.StreamState;
 import io.meridel.wire.Batches;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.List;
 import java.util.Map;
@@ -262,12 +261,12 @@ final class StreamTransfers {
       long slackMicros =
           roundTripMicros
               + localDelayMicros
-              + services.links().getPathAllowance(request.choice.site());
-      if (hasArrived(request) || !peer.isLive() || peer.getEpoch() != request.epoch) {
+              + (request.choice.delegated() ? 2 : 1) * services.links().getTransferAllowance(request.choice.site());
+      boolean linkBusy = request.isLinkBusy();
+      request.heardAt = linkBusy ? context.getNow() : request.heardAt;
+      if (hasArrived(request)
+          || (!linkBusy && (!peer.isLive() || peer.getEpoch() != request.epoch))) {
         cancel(request);
-      } else if (request.inTransitBytes > 0 && !peer.isLocal() && peer.isReceiving(Lane.BACKLOG)) {
-        // A second copy would wait behind this one.
-        request.heardAt = context.getNow();
       } else if (context.getAge(request.heardAt)
           > Timing.TRANSFER_TIMEOUT_MICROS
               + roundTripMicros
@@ -278,7 +277,7 @@ final class StreamTransfers {
         }
         timedOut |= !request.choice.delegated();
         fail(request, false);
-      } else if (isLate(request, slackMicros) && hasAlternative(request)) {
+      } else if (!(linkBusy && request.inTransitBytes > 0) && isLate(request, slackMicros) && hasAlternative(request)) {
         context.logDebug(
             "range "
                 + Ids.format(stream.getId())

@@ -131,6 +131,12 @@ public final class Peer {
     return timeouts.computeAllowance();
   }
 
+  /** Adds the recent delays of TCP's loss recovery, for a timeout that would repeat a transfer. */
+  public long getTransferAllowance() {
+    long silenceMicros = timeouts.findLongestSilence(context.getNow());
+    return getPathAllowance() + 2 * Math.max(0, silenceMicros - ACTIVE_PING_INTERVAL_MICROS);
+  }
+
   /**
    * Returns whether a frame of {@code lane} is arriving. That and the frames behind it are not
    * lost, however long they take.
@@ -271,7 +277,8 @@ public final class Peer {
     return true;
   }
 
-  private void recordArrival() {
+  /** Notes a sign that the peer is running and reachable. */
+  public void recordArrival() {
     frameReceivedAt = context.getNow();
     replyDeadline = Long.MAX_VALUE;
   }
@@ -287,7 +294,7 @@ public final class Peer {
     }
     if (!local && pingReceivedAt > connectedAt) {
       // A pause of the peer's process is in its timestamps too, and so does not count.
-      timeouts.recordSilence(now - pingReceivedAt - (ping.sentMicros() - peerSentMicros), now);
+      timeouts.recordSilence(now - pingReceivedAt - (ping.sentMicros() - peerSentMicros) - context.getLoad().getRecentQueueDelayMicros(), now);
     }
     pingReceivedAt = now;
     peerSentMicros = ping.sentMicros();
@@ -350,7 +357,9 @@ public final class Peer {
       reconnect();
     }
     long feedInterval = local ? ACTIVE_PING_INTERVAL_MICROS : WIDE_AREA_FEED_PING_INTERVAL_MICROS;
-    long interval = now < fastUntil ? feedInterval : pingInterval;
+    // No timeout of a long path needs frequent pings, and they would exceed TCP's smallest window.
+    long pathInterval = local ? 0 : Math.min(getPathAllowance() / 12, SECOND / 2);
+    long interval = Math.max(pathInterval, now < fastUntil ? feedInterval : pingInterval);
     // The peer expects the next ping at the interval that the previous one announced.
     if (now <= Math.max(requiredUntil, requiredByPeerUntil)
         && context.getAge(pingSentAt)
@@ -401,7 +410,7 @@ public final class Peer {
   }
 
   private long computeLease() {
-    return LEASE_MICROS + 2 * getPathAllowance();
+    return LEASE_MICROS + 2 * getTransferAllowance();
   }
 
   private void fail() {

@@ -55,6 +55,9 @@ public interface Node {
   /** Reports more bytes of a frame from {@code peer} that began to arrive {@code ageMicros} ago. */
   void onPartialFrame(ServerInfo peer, Lane lane, long ageMicros);
 
+  /** Reports that the host of {@code peer} has just acknowledged bytes of its backlog. */
+  void onBacklogAcknowledged(ServerInfo peer);
+
   /** Reports a new control connection with {@code peer}, and the round trip of its handshake. */
   void onConnected(ServerInfo peer, long roundTripMicros);
 

@@ -280,6 +280,15 @@ public final class ProtocolNode implements Node {
   }
 
   @Override
+  public void onBacklogAcknowledged(ServerInfo server) {
+    Peer peer = parts.links.find(server.computeId());
+    if (peer != null) {
+      // Backlog is sent only on request, so this ends soon after the peer's process has stopped.
+      peer.recordArrival();
+    }
+  }
+
+  @Override
   public void onConnected(ServerInfo server, long roundTripMicros) {
     parts.links.onConnected(server, roundTripMicros);
   }

@@ -178,7 +178,7 @@ final class StreamFetch {
   /** Fetches the ranges that a site peer has delegated, unless they are about to arrive live. */
   void onDelegated() {
     if (context.getAge(caughtUpAt)
-        > SECOND + 2 * (request.getParentRoundTrip() + links.getPathAllowance(stream.getSite()))) {
+        > SECOND + 2 * (request.getParentRoundTrip() + links.getTransferAllowance(stream.getSite()))) {
       joinRangeFetch();
     }
   }
@@ -333,7 +333,7 @@ final class StreamFetch {
   private boolean isStalledOutsideView() {
     return isIncomplete()
         && context.getAge(activeAt)
-            > ParentSelector.STALL_MICROS + links.getPathAllowance(stream.getSite())
+            > ParentSelector.STALL_MICROS + links.getTransferAllowance(stream.getSite())
         && !stream.isSideStream()
         && backlog.isForeign(stream)
         && standbys.isAnyAhead();

@@ -37,7 +37,8 @@ final class LinkControllerTest {
             now,
             new LinkController.Arrival(BATCH_BYTES, now - batch.sentAt()),
             batch.delayMicros(),
-            ROUND_TRIP_MICROS + batch.delayMicros());
+            ROUND_TRIP_MICROS + batch.delayMicros(),
+ bytesPerSecond);
       }
       double windowCount = controller.getWindowBytes() / BATCH_BYTES;
       while (inFlight.size() < windowCount && nextSendAt <= now) {

@@ -149,12 +149,14 @@ final class Peer {
   }
 
   /**
-   * Closes the connections. It leaves a handshake in progress, and a stalled control connection to
-   * the attempts that can overtake it.
+   * Closes the connections. It leaves a handshake in progress, a backlog that is flowing, and a
+   * stalled control connection, which only a later attempt can show to be dead.
    */
   void reconnect(long newRoundTripMicros) {
     roundTripMicros = newRoundTripMicros;
+    long nowMicros = context.loop().getUptimeMicros();
     if (epochUsed
+        && !hasReceivedSince(Lane.BACKLOG, nowMicros - StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS)
         && getRoute(CONTROL_KEY).getEstablished().stream()
             .allMatch(connection -> connection.findStall() == null)) {
       pools.clear();
@@ -182,14 +184,33 @@ final class Peer {
     for (Route route : routes.values()) {
       for (PeerConnection connection : route.getEstablished()) {
         WideAreaSocket.Stall stall = connection.findStall();
-        if (stall != null
-            && timeMicros - stall.detectedAtMicros()
-                >= stall.timeoutMicros() * ((1L << computeBackoffExponent(stall)) - 1)) {
+        if (stall != null && timeMicros - stall.detectedAtMicros() >= computeDelay(route, stall)) {
           stalled.add(new StalledConnection(route, connection, stall));
         }
       }
     }
     return stalled;
+  }
+
+  /** A connection that stalls while another carries data most likely loses packets in a queue. */
+  private long computeDelay(Route route, WideAreaSocket.Stall stall) {
+    int exponent = computeBackoffExponent(stall);
+    if (hasDataFlowed(stall)) {
+      exponent = route.getLane() == Lane.CONTROL ? MAX_BACKOFF_EXPONENT : Math.max(1, exponent);
+    }
+    return stall.timeoutMicros() * ((1L << exponent) - 1);
+  }
+
+  private boolean hasDataFlowed(WideAreaSocket.Stall stall) {
+    return hasReceivedSince(Lane.LIVE, stall.detectedAtMicros())
+        || hasReceivedSince(Lane.BACKLOG, stall.detectedAtMicros());
+  }
+
+  private boolean hasReceivedSince(Lane lane, long timeMicros) {
+    return routes.values().stream()
+        .filter(route -> route.getLane() == lane)
+        .flatMap(route -> route.getEstablished().stream())
+        .anyMatch(connection -> connection.hasReceivedSince(timeMicros));
   }
 
   private int computeBackoffExponent(WideAreaSocket.Stall stall) {
@@ -218,12 +239,7 @@ final class Peer {
     List<Route> used = routes.values().stream().filter(Route::isEstablished).toList();
     overtaken.forEach(stalled -> stalled.route().remove(stalled.connection()));
     Route control = getRoute(CONTROL_KEY);
-    boolean dataFlows =
-        used.stream()
-            .filter(route -> route.getLane() != Lane.CONTROL)
-            .flatMap(route -> route.getEstablished().stream())
-            .anyMatch(other -> other.hasReceivedSince(first.stall().detectedAtMicros()));
-    if (control.isEstablished() && dataFlows) {
+    if (control.isEstablished() && hasDataFlowed(first.stall())) {
       return first.route();
     }
     resetRoutes();

@@ -100,6 +100,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** More bytes have arrived of a frame that began to arrive {@code ageMicros} ago. */
     void onPartialFrame(PeerHello hello, long ageMicros);
 
+    void onBacklogAcknowledged(PeerHello hello);
+
     /** Repeats while {@link #findStall} finds one. */
     void onStall();
 
@@ -176,6 +178,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Returns null unless this is a connection to another site that is stalled at this moment. */
   WideAreaSocket.@Nullable Stall findStall() {
     return wideAreaSocket == null ? null : wideAreaSocket.findStall();
+  }
+
+  boolean isPathNarrow() {
+    return wideAreaSocket != null && wideAreaSocket.isPathNarrow();
   }
 
   boolean hasReceivedSince(long timeMicros) {
@@ -317,7 +323,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void configureWideArea(EpollSocketChannel socket, Lane lane) {
     wideAreaSocket =
         new WideAreaSocket(
-            socket, lane, context.loop()::getUptimeMicros, () -> notifyListener(Listener::onStall));
+            socket, lane, context.loop()::getUptimeMicros, () -> notifyListener(Listener::onStall), () -> notifyListener(target -> target.onBacklogAcknowledged(getRemoteHello())));
     if (!wideAreaSocket.trySelectBbr() && !warnedOfCongestionControl.getAndSet(true)) {
       context
           .warnings()

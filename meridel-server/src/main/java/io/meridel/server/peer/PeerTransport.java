@@ -159,6 +159,11 @@ public final class PeerTransport implements Network {
     }
 
     @Override
+    public void onBacklogAcknowledged(PeerHello hello) {
+      Objects.requireNonNull(route).onBacklogAcknowledged(hello);
+    }
+
+    @Override
     public void onStall() {
       Objects.requireNonNull(route).onStall();
     }

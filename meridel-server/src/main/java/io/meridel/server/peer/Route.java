@@ -112,6 +112,10 @@ final class Route implements PeerConnection.Listener, PeerConnection.ConnectList
     return !established.isEmpty();
   }
 
+  boolean isPathNarrow() {
+    return !established.isEmpty() && established.getFirst().isPathNarrow();
+  }
+
   /** Returns the flushed bytes that the socket has not yet taken. */
   long getUnwrittenBytes() {
     return established.isEmpty() ? 0 : established.getFirst().getUnwrittenBytes();
@@ -194,6 +198,11 @@ final class Route implements PeerConnection.Listener, PeerConnection.ConnectList
   @Override
   public void onPartialFrame(PeerHello hello, long ageMicros) {
     context.loop().getNode().onPartialFrame(hello.sender(), key.lane(), ageMicros);
+  }
+
+  @Override
+  public void onBacklogAcknowledged(PeerHello hello) {
+    context.loop().getNode().onBacklogAcknowledged(hello.sender());
   }
 
   @Override

@@ -57,9 +57,14 @@ final class RoutePool {
         best = route;
       }
     }
-    int routeCount = growing ? routes.size() : Math.min(2 * routes.size(), maxRouteCount);
+    // Live batches need a second connection on any path, to pass a large one.
+    if (!growing
+        && routes.size() < maxRouteCount
+        && !(lane == Lane.BACKLOG && first.isPathNarrow())) {
+      int routeCount = Math.min(2 * routes.size(), maxRouteCount);
     while (routes.size() < routeCount) {
       addRoute().open();
+    }
     }
     return best == null ? first : best;
   }

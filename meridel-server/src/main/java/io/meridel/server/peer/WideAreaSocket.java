@@ -26,28 +26,36 @@ final class WideAreaSocket {
 
   private static final int MAX_UNSENT_OTHER_BYTES = 256 << 10;
 
+  private static final long NARROW_WINDOW_BYTES = 64 << 10;
+
   /** Backlog can wait for TCP's second and third retransmission. */
   private static final int BACKLOG_TIMEOUT_FACTOR = 7;
 
-  private static final long STALLED_CHECK_INTERVAL_MICROS = 100_000;
+  private static final long CHECK_INTERVAL_MICROS = 100_000;
 
   /** No segment has been acknowledged since {@code silenceStartMicros}. */
   record Stall(long silenceStartMicros, long detectedAtMicros, long timeoutMicros) {}
 
   private final EpollSocketChannel channel;
-  private final int timeoutFactor;
+  private final boolean carriesBacklog;
   private final LongSupplier clockMicros;
   private final Runnable stallListener;
+  private final Runnable progressListener;
   private final StallDetector detector = new StallDetector();
   private final EpollTcpInfo info = new EpollTcpInfo();
+  private boolean usesBbr;
   private boolean checkScheduled;
   private volatile @Nullable Stall stall;
 
-  /** {@code stallListener} runs repeatedly while the connection is stalled. */
+  /**
+   * {@code stallListener} runs repeatedly while the connection is stalled, and {@code
+   * progressListener} while it sends backlog that is acknowledged.
+   */
   WideAreaSocket(
-      EpollSocketChannel channel, Lane lane, LongSupplier clockMicros, Runnable stallListener) {
+      EpollSocketChannel channel, Lane lane, LongSupplier clockMicros, Runnable stallListener, Runnable progressListener) {
     this.channel = channel;
-    this.timeoutFactor = lane == Lane.BACKLOG ? BACKLOG_TIMEOUT_FACTOR : 1;
+    this.carriesBacklog = lane == Lane.BACKLOG;
+    this.progressListener = progressListener;
     this.clockMicros = clockMicros;
     this.stallListener = stallListener;
     channel
@@ -60,10 +68,22 @@ final class WideAreaSocket {
    */
   boolean trySelectBbr() {
     try {
-      return channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(BBR));
+      usesBbr = channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(BBR));
+      return usesBbr;
     } catch (ChannelException e) {
       return false;
     }
+  }
+
+  /**
+   * Returns whether the path holds so little that further connections would only overflow its
+   * queue. BBR's window follows the path, whatever the loss. Any thread may call it.
+   */
+  boolean isPathNarrow() {
+    EpollTcpInfo current = new EpollTcpInfo();
+    return usesBbr
+        && tryReadInfo(current)
+        && current.sndCwnd() * current.sndMss() < NARROW_WINDOW_BYTES;
   }
 
   /** Returns the stall that lasts at this moment, or null. Any thread may call it. */
@@ -105,16 +125,19 @@ final class WideAreaSocket {
     if (detected == null || !isLasting(detected, info)) {
       long now = clockMicros.getAsLong();
       long silenceStart = detector.findSilenceStart(computeAcknowledgedAt(info));
-      long timeout = timeoutFactor * StallDetector.computeTimeout(info.rtt(), info.rttvar());
+      long timeout = (carriesBacklog ? BACKLOG_TIMEOUT_FACTOR : 1) * StallDetector.computeTimeout(info.rtt(), info.rttvar());
       if (now < silenceStart + timeout) {
         stall = null;
-        scheduleCheck(silenceStart + timeout - now);
+        if (carriesBacklog && 1000 * info.lastAckRecv() < CHECK_INTERVAL_MICROS) {
+          progressListener.run();
+        }
+        scheduleCheck(carriesBacklog ? CHECK_INTERVAL_MICROS : silenceStart + timeout - now);
         return;
       }
       stall = new Stall(silenceStart, now, timeout);
     }
     stallListener.run();
-    scheduleCheck(STALLED_CHECK_INTERVAL_MICROS);
+    scheduleCheck(CHECK_INTERVAL_MICROS);
   }
 
   /**
