@@ -80,6 +80,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Rerouting while links flap](rerouting.md)
 - [Rerouting before a batch is known to be missing](hedged-rerouting.md)
 - [Lossy links and expired flows](lossy-links.md)
+- [Timeouts that follow the path, and merges against plain TCP](path-timeouts.md)
 - [The transport between servers](peer-transport.md)
 
 ## Storage and retention

@@ -36,6 +36,8 @@ BBR without the pool was not measured at 0.1% loss.
 In the second row the gateway took the new connection's slow start for silence. It moved to flows that were dead too, and the parent then ended the
 feed that had just recovered. The rows ran on different machines. Single messages still took up to 1,146 ms.
 
+[Path timeouts](path-timeouts.md) have since replaced this detector.
+
 ## What remains
 
 At 1% loss, a step from idle to 30,000 msg/s delays messages by 2 to 6 s, and with random payloads causes refusals. It settles in 6 to 20 s.

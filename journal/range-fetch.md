@@ -80,4 +80,3 @@ Lateness is relative to the other requests of the same link, so a slow link caus
 - Each stream that is fetched as ranges is visited in each tick, also behind a cut. Thousands of them were not measured.
 - A custodian without a link to the owner is reached through the owner's counterpart. That costs the source site a second transfer of those bytes.
 - Repairs still have their own range protocol in `repair`, with `Locate`. They could use this one.
-- The simulator's link does not come up with a round trip of 3 s, so the longest tested one is 1.2 s.

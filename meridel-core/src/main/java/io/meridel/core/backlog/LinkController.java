@@ -1,7 +1,6 @@
 package io.meridel.core.backlog;
 
 import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
 
 /**
  * Sizes the window of one {@link LinkWindow} by the queueing delay of its path. See
@@ -80,7 +79,7 @@ final class LinkController {
   }
 
   /** In one round trip the window moves a part of the way to the size that gives the target. */
-  void update(long now, Arrival batch, long measuredDelay, long roundTrip, double bytesPerSecond) {
+  void update(long now, Arrival batch, long measuredDelay, long roundTrip) {
     double sample = (double) (roundTrip - measuredDelay);
     double weight = Math.min(1, (now - updatedAt) / BASE_RISE_MICROS);
     pathRoundTrip = Math.min(sample, pathRoundTrip + weight * (sample - pathRoundTrip));
@@ -119,8 +118,7 @@ final class LinkController {
         2 * (roundTrip + measuredDelay) + (2 * pathScale - 1) * MAX_EXCESS_LATENCY;
     if (latency > maxLatency) {
       // The answers wait somewhere, and a larger window would only lengthen that queue.
-      double neededShare = slowStart ? 1 : bytesPerSecond * maxLatency / SECOND / windowBytes;
-      change = Math.min(change, Math.clamp(neededShare - 1, -MAX_DECREASE, 0));
+      change = Math.min(change, 0);
     }
     // On a short link, many windows pass before the next sample of the delay.
     change *=

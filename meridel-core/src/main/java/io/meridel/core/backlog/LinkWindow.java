@@ -135,7 +135,7 @@ final class LinkWindow {
       // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
       delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
     }
-    controller.update(context.getNow(), answer, delayMicros, roundTripMicros, arrivalBytesPerSecond);
+    controller.update(context.getNow(), answer, delayMicros, roundTripMicros);
   }
 
   /**

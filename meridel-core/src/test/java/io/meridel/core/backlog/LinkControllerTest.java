@@ -37,8 +37,7 @@ final class LinkControllerTest {
             now,
             new LinkController.Arrival(BATCH_BYTES, now - batch.sentAt()),
             batch.delayMicros(),
-            ROUND_TRIP_MICROS + batch.delayMicros(),
- bytesPerSecond);
+            ROUND_TRIP_MICROS + batch.delayMicros());
       }
       double windowCount = controller.getWindowBytes() / BATCH_BYTES;
       while (inFlight.size() < windowCount && nextSendAt <= now) {

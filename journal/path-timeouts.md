@@ -1,0 +1,106 @@
+# Timeouts that follow the path, and merges against plain TCP
+
+## Problem
+
+Over kernel TCP our own failure detection broke links that worked. The development proxy drops no packets, so no test saw it.
+
+| Case | 0.3.0 | Now, one run each |
+|---|---|---|
+| The round trip rises from 20 ms to 1 s, or to 3 s | 0 of 200 messages in 60 s | 200 of 200 |
+| Messages of 1 MB use 40% of 10 or of 4 Mbit/s | 2 to 3.5 times the payload, p99 of 4 to 23 s | 1.1 times, 1.2 and 2.3 s, no view change |
+| A firewall inside a site drops flows that are idle for 15 s | 1.6 to 3.4 s | 0.1 s |
+
+## The rule
+
+Every failure had one form: a timer expired, and the reaction destroyed work that TCP was about to finish. It closed a connection, cancelled a handshake, or requested
+bytes again. Suspicion is cheap, and may stay fast. **Destruction needs evidence that something else does better.** [Routing](../docs/routing.md#slow-links) lists its three forms.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| Dead or slow connection | A new attempt races its retransmission. A slow path answers in order, so the old connection wins. The winner's socket becomes the replacement, so the race costs no round trip. | A longer timeout, which slows every failover. Not built. |
+| Connect timeout | Overlapping attempts, with lifetimes of 1, 2, 1, 4, 1, 2, 1, 8 intervals | Backoff of one attempt, which delays the heal after a long cut. Not built. |
+| Longer paths | Add three times the round trip beyond 100 ms, so a fast link is unchanged | A factor, which makes the lease 75 s at 3 s. Not built. |
+| A frame in transit | It may pause for as long as it has been arriving, up to 1 s | A threshold on its age, which races with the resend timer. Not built. |
+
+Failover in the simulation of 14 flapping sites, over six equal schedules: 50 of 191,591 messages took over 250 ms, against 59 of 191,607 before.
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| Any silence that ends by itself describes the path | A server that paused for 0.8 s kept its remote links and lost its local ones, so it fetched a second copy | The gap in the sender's timestamps is subtracted |
+| Only links between sites need the allowance | The same for a server with 2 s of jitter | It applies inside a site too |
+| A stream is live from its first live batch on | After a range fetch a growing stream had no standbys, and waited 0.6 s for a search | It is live from the end of the fetch |
+| The return from ranges to the tree needs no change | At 3 s the servers of a site finished seconds apart, and pulled each other back in 3 of about 20 runs | The allowance applies to the backlog's age, the owner's wait and the rejoining |
+| A stalled control connection that is overtaken is dead | At 1 Mbit/s BBR overflows a queue of 12 KB, and the control connection loses its retransmissions too | It waits 15 more timeouts while data flows |
+| The sender of backlog hears its receiver | The receiver's pings wait for acknowledgements that the full queue drops | Acknowledged backlog is a heartbeat |
+| A window above rate times latency can shrink | In TCP's slow start the rate is near 0. Cells of 600 ms had 0.70 to 0.74, and 0.85 to 0.89 once that was exempt and the first window three times larger. | Removed. Its own gain was never measured, and with it the seed of `restartDuringMergeDelaysNothingBetweenConnectedSites` failed. |
+| A delay that remains on a drained link is a longer route | A queue of relayed live traffic remained too, and live p99 rose to 1.5 s in `PacingScenarioTest` | Both directions must be longer |
+
+## The window
+
+On a long lossy path answers took 2 to 3 s with an empty queue, since each waits for TCP to repair earlier segments. The window did not grow beyond such a latency.
+Its delays now scale with the round trip. After a longer route the pings show a queue for up to a minute, so `RouteDelayProbe` drains the link once and measures again.
+
+| Rate over that of TCP, one run each on 3 busy cores | Timeouts only | Scaled delays | With the probe and the first window |
+|---|---|---|---|
+| 600 ms, 20 Mbit/s | 0.79 | 0.90 | 0.85 |
+| 600 ms, 10 Mbit/s, 2% loss | 0.68 | 1.17 | 0.89 |
+| 20 ms, 1 Mbit/s | 0.78 | 0.84 | |
+| 20 ms becomes 600 ms | | 0.52 | 0.84 |
+
+Plain TCP itself took 39 to 55 s in the second row. The second column also has the changes for narrow links, which were not measured apart.
+
+The first version of the matrix changed a link at a fixed time, and one cell left 3% of its bytes for a 25 times slower phase. Half a second at the start then
+moved its result by 13 s. Links now change after a number of bytes, and that cell's slow phase has 30% of them.
+
+## The matrix
+
+Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. The first column ran on 32 idle cores, before the larger first window
+and with the shrinking rule above. The second has the present code, on 3 cores of a busy machine.
+
+| Cell | Earlier code | Present code |
+|---|---|---|
+| `20ms-1M` | 0.89, 1.15 | |
+| `20ms-10M` | 0.96, 1.06 | |
+| `20ms-100M` | 0.94, 1.07 | |
+| `20ms-1G` | **0.74**, 1.12 | |
+| `80ms-1G` | 2.14, 1.08 | |
+| `200ms-50M` | 0.81, 1.07 | |
+| `600ms-1M` | **0.79**, 1.16 | |
+| `600ms-20M` | **0.74**, 1.06 | |
+| `1s-100M` | 1.69, 1.18 | |
+| `3s-1M` | 0.93, 1.19 | |
+| `3s-10M` | No result within the limit of 290 s | |
+| `loss2-20ms-10M` | 0.95, 1.08 | |
+| `loss2-80ms-1M` | 0.84, 1.18 | |
+| `loss1-80ms-100M` | 0.86, 1.07 | |
+| `loss0.1-80ms-1G` | 2.85, 1.26 | |
+| `loss2-600ms-10M` | **0.70**, 1.11 | |
+| `loss1-3s-2M` | No result within the limit of 290 s | |
+| `shallow-80ms-2M` | 0.90, 1.11 | |
+| `shallow-80ms-50M` | 0.89, 1.07 | |
+| `shallow-600ms-10M` | **0.67**, 1.08 | |
+| `deep-40ms-2M` | 0.92, 1.11 | |
+| `deep-80ms-50M` | 0.95, 1.07 | |
+| `asymmetric-50M-2M` | 0.93, 1.05 | |
+| `asymmetric-600ms-20M-1M` | **0.73**, 1.08 | |
+| `asymmetric-1M-20M` | 0.89, 1.15 | |
+| `large-messages-1M` | **0.72**, **1.44** | |
+| `large-messages-loss1-10M` | 0.82, 1.15 | |
+| `rate-falls` | **0.73**, 1.15 | |
+| `rate-rises` | 0.97, 1.06 | |
+| `delay-rises` | **0.78**, 1.06 | |
+| `delay-rises-to-3s` | No result within the limit of 290 s | |
+| `delay-falls` | **0.75**, 1.07 | |
+| `loss-begins` | 0.87, 1.07 | |
+| `queue-shrinks` | 0.92, 1.06 | |
+
+## Open
+
+- `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
+  view changes after the other site's leader has died. The cause was not traced further.
+- A batch is the unit of transfer. A link that never stays up for one batch, 8 s for 1 MB at 1 Mbit/s, makes no progress.
+- A requester does not know that its owner is receiving, so on long links some ranges are fetched twice.
+- A large live batch can still be requested from a third site while it arrives. That repeats it if both paths share a narrow link.
+- The simulator has neither the race of connections nor the heartbeat from acknowledgements. Only the runs over kernel TCP cover them.
