@@ -97,8 +97,7 @@ final class LinkController {
     double change = gain * Math.clamp((target - delay) / (roundTrip + 1), -1, 1);
     if (measuredDelay > target + busy) {
       // A full buffer hides how large the excess is. The rest of it waits in the sender's socket.
-      double excess =
-          Math.max(0, latency - roundTrip - 2 * (target + baseDelay)) / (latency + 1.0);
+      double excess = Math.max(0, latency - roundTrip - 2 * (target + baseDelay)) / (latency + 1.0);
       change = Math.max(-MAX_DECREASE, change - excess);
     }
     if (delay > busy) {
@@ -114,8 +113,7 @@ final class LinkController {
       change = Math.max(change, 1 - delay / target);
     }
     // A long path adds the round trips of TCP's slow start and of its loss recovery.
-    double maxLatency =
-        2 * (roundTrip + measuredDelay) + (2 * pathScale - 1) * MAX_EXCESS_LATENCY;
+    double maxLatency = 2 * (roundTrip + measuredDelay) + (2 * pathScale - 1) * MAX_EXCESS_LATENCY;
     if (latency > maxLatency) {
       // The answers wait somewhere, and a larger window would only lengthen that queue.
       change = Math.min(change, 0);

@@ -51,7 +51,9 @@ final class OpenRequest {
     this.heardAt = now;
   }
 
-  /** Returns whether an answer of the peer is crossing the link, and others would wait behind it. */
+  /**
+   * Returns whether an answer of the peer is crossing the link, and others would wait behind it.
+   */
   boolean isLinkBusy() {
     return !path.peer().isLocal() && path.peer().isReceiving(Lane.BACKLOG);
   }

@@ -261,7 +261,8 @@ final class StreamTransfers {
       long slackMicros =
           roundTripMicros
               + localDelayMicros
-              + (request.choice.delegated() ? 2 : 1) * services.links().getTransferAllowance(request.choice.site());
+              + (request.choice.delegated() ? 2 : 1)
+                  * services.links().getTransferAllowance(request.choice.site());
       boolean linkBusy = request.isLinkBusy();
       request.heardAt = linkBusy ? context.getNow() : request.heardAt;
       if (hasArrived(request)
@@ -277,7 +278,9 @@ final class StreamTransfers {
         }
         timedOut |= !request.choice.delegated();
         fail(request, false);
-      } else if (!(linkBusy && request.inTransitBytes > 0) && isLate(request, slackMicros) && hasAlternative(request)) {
+      } else if (!(linkBusy && request.inTransitBytes > 0)
+          && isLate(request, slackMicros)
+          && hasAlternative(request)) {
         context.logDebug(
             "range "
                 + Ids.format(stream.getId())

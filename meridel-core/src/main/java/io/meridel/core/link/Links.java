@@ -293,7 +293,9 @@ public final class Links {
     return livePeers.stream().mapToLong(Peer::getRoundTrip).max().orElse(0);
   }
 
-  /** Returns the {@link Peer#getTransferAllowance} of the link to {@code site}, or 0 without one. */
+  /**
+   * Returns the {@link Peer#getTransferAllowance} of the link to {@code site}, or 0 without one.
+   */
   public long getTransferAllowance(String site) {
     Peer link = siteLinks.get(site);
     return link == null ? 0 : link.getTransferAllowance();

@@ -294,7 +294,12 @@ public final class Peer {
     }
     if (!local && pingReceivedAt > connectedAt) {
       // A pause of the peer's process is in its timestamps too, and so does not count.
-      timeouts.recordSilence(now - pingReceivedAt - (ping.sentMicros() - peerSentMicros) - context.getLoad().getRecentQueueDelayMicros(), now);
+      timeouts.recordSilence(
+          now
+              - pingReceivedAt
+              - (ping.sentMicros() - peerSentMicros)
+              - context.getLoad().getRecentQueueDelayMicros(),
+          now);
     }
     pingReceivedAt = now;
     peerSentMicros = ping.sentMicros();

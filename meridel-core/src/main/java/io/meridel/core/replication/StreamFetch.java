@@ -178,7 +178,8 @@ final class StreamFetch {
   /** Fetches the ranges that a site peer has delegated, unless they are about to arrive live. */
   void onDelegated() {
     if (context.getAge(caughtUpAt)
-        > SECOND + 2 * (request.getParentRoundTrip() + links.getTransferAllowance(stream.getSite()))) {
+        > SECOND
+            + 2 * (request.getParentRoundTrip() + links.getTransferAllowance(stream.getSite()))) {
       joinRangeFetch();
     }
   }

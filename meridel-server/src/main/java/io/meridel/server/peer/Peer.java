@@ -156,7 +156,8 @@ final class Peer {
     roundTripMicros = newRoundTripMicros;
     long nowMicros = context.loop().getUptimeMicros();
     if (epochUsed
-        && !hasReceivedSince(Lane.BACKLOG, nowMicros - StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS)
+        && !hasReceivedSince(
+            Lane.BACKLOG, nowMicros - StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS)
         && getRoute(CONTROL_KEY).getEstablished().stream()
             .allMatch(connection -> connection.findStall() == null)) {
       pools.clear();

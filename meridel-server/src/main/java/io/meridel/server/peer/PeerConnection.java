@@ -323,7 +323,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void configureWideArea(EpollSocketChannel socket, Lane lane) {
     wideAreaSocket =
         new WideAreaSocket(
-            socket, lane, context.loop()::getUptimeMicros, () -> notifyListener(Listener::onStall), () -> notifyListener(target -> target.onBacklogAcknowledged(getRemoteHello())));
+            socket,
+            lane,
+            context.loop()::getUptimeMicros,
+            () -> notifyListener(Listener::onStall),
+            () -> notifyListener(target -> target.onBacklogAcknowledged(getRemoteHello())));
     if (!wideAreaSocket.trySelectBbr() && !warnedOfCongestionControl.getAndSet(true)) {
       context
           .warnings()

@@ -62,9 +62,9 @@ final class RoutePool {
         && routes.size() < maxRouteCount
         && !(lane == Lane.BACKLOG && first.isPathNarrow())) {
       int routeCount = Math.min(2 * routes.size(), maxRouteCount);
-    while (routes.size() < routeCount) {
-      addRoute().open();
-    }
+      while (routes.size() < routeCount) {
+        addRoute().open();
+      }
     }
     return best == null ? first : best;
   }

@@ -52,7 +52,11 @@ final class WideAreaSocket {
    * progressListener} while it sends backlog that is acknowledged.
    */
   WideAreaSocket(
-      EpollSocketChannel channel, Lane lane, LongSupplier clockMicros, Runnable stallListener, Runnable progressListener) {
+      EpollSocketChannel channel,
+      Lane lane,
+      LongSupplier clockMicros,
+      Runnable stallListener,
+      Runnable progressListener) {
     this.channel = channel;
     this.carriesBacklog = lane == Lane.BACKLOG;
     this.progressListener = progressListener;
@@ -125,7 +129,9 @@ final class WideAreaSocket {
     if (detected == null || !isLasting(detected, info)) {
       long now = clockMicros.getAsLong();
       long silenceStart = detector.findSilenceStart(computeAcknowledgedAt(info));
-      long timeout = (carriesBacklog ? BACKLOG_TIMEOUT_FACTOR : 1) * StallDetector.computeTimeout(info.rtt(), info.rttvar());
+      long timeout =
+          (carriesBacklog ? BACKLOG_TIMEOUT_FACTOR : 1)
+              * StallDetector.computeTimeout(info.rtt(), info.rttvar());
       if (now < silenceStart + timeout) {
         stall = null;
         if (carriesBacklog && 1000 * info.lastAckRecv() < CHECK_INTERVAL_MICROS) {
