@@ -56,39 +56,39 @@ moved its result by 13 s. Links now change after a number of bytes, and that cel
 
 ## The matrix
 
-Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. The first column ran on 32 idle cores, before the larger first window
-and with the shrinking rule above. The second has the present code, on 3 cores of a busy machine.
+Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. All cells of a column ran together on 32 cores. The first
+is from before the larger first window, and has the shrinking rule above. The second run was ended after 98 s, and an empty entry has no result from it.
 
 | Cell | Earlier code | Present code |
 |---|---|---|
-| `20ms-1M` | 0.89, 1.15 | |
+| `20ms-1M` | 0.89, 1.15 | 0.88, 1.15 |
 | `20ms-10M` | 0.96, 1.06 | |
 | `20ms-100M` | 0.94, 1.07 | |
 | `20ms-1G` | **0.74**, 1.12 | |
 | `80ms-1G` | 2.14, 1.08 | |
-| `200ms-50M` | 0.81, 1.07 | |
-| `600ms-1M` | **0.79**, 1.16 | |
-| `600ms-20M` | **0.74**, 1.06 | |
+| `200ms-50M` | 0.81, 1.07 | 0.86, 1.06 |
+| `600ms-1M` | **0.79**, 1.16 | 0.83, 1.15 |
+| `600ms-20M` | **0.74**, 1.06 | 0.86, 1.07 |
 | `1s-100M` | 1.69, 1.18 | |
 | `3s-1M` | 0.93, 1.19 | |
 | `3s-10M` | No result within the limit of 290 s | |
 | `loss2-20ms-10M` | 0.95, 1.08 | |
-| `loss2-80ms-1M` | 0.84, 1.18 | |
+| `loss2-80ms-1M` | 0.84, 1.18 | 0.91, 1.17 |
 | `loss1-80ms-100M` | 0.86, 1.07 | |
 | `loss0.1-80ms-1G` | 2.85, 1.26 | |
 | `loss2-600ms-10M` | **0.70**, 1.11 | |
 | `loss1-3s-2M` | No result within the limit of 290 s | |
-| `shallow-80ms-2M` | 0.90, 1.11 | |
+| `shallow-80ms-2M` | 0.90, 1.11 | 0.93, 1.11 |
 | `shallow-80ms-50M` | 0.89, 1.07 | |
-| `shallow-600ms-10M` | **0.67**, 1.08 | |
+| `shallow-600ms-10M` | **0.67**, 1.08 | **0.76**, 1.23 |
 | `deep-40ms-2M` | 0.92, 1.11 | |
 | `deep-80ms-50M` | 0.95, 1.07 | |
 | `asymmetric-50M-2M` | 0.93, 1.05 | |
-| `asymmetric-600ms-20M-1M` | **0.73**, 1.08 | |
+| `asymmetric-600ms-20M-1M` | **0.73**, 1.08 | 0.87, 1.06 |
 | `asymmetric-1M-20M` | 0.89, 1.15 | |
-| `large-messages-1M` | **0.72**, **1.44** | |
+| `large-messages-1M` | **0.72**, **1.44** | 0.84, 1.19 |
 | `large-messages-loss1-10M` | 0.82, 1.15 | |
-| `rate-falls` | **0.73**, 1.15 | |
+| `rate-falls` | **0.73**, 1.15 | 0.91, 1.07 |
 | `rate-rises` | 0.97, 1.06 | |
 | `delay-rises` | **0.78**, 1.06 | |
 | `delay-rises-to-3s` | No result within the limit of 290 s | |
@@ -98,6 +98,8 @@ and with the shrinking rule above. The second has the present code, on 3 cores o
 
 ## Open
 
+- `shallow-600ms-10M` and `20ms-1G` miss the rate. Three cells of 3 s have no result, and `delay-falls` none since it missed. A new connection took 20 to 35 s for its first 261 KB at 3 s.
+- Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. A run beside 70 starting JVMs had two view changes.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
   view changes after the other site's leader has died. The cause was not traced further.
 - A batch is the unit of transfer. A link that never stays up for one batch, 8 s for 1 MB at 1 Mbit/s, makes no progress.
