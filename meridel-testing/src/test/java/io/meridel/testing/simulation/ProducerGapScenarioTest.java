@@ -138,10 +138,14 @@ class ProducerGapScenarioTest {
 
   @Test
   void tokenOfAHeldRunComparesDuringTheSplit() {
+    // Directly after the start of the cluster, a follower may sequence its own runs. The hold would
+    // then open another stream, and a comparison waits for a stream that it has not received.
+    scenario.runFor(SECOND);
     Frontier earlier = publishOther(north, Frontier.EMPTY);
     scenario.runFor(SECOND);
     splitSites();
     Frontier hold = publish(north, 1, Frontier.EMPTY, "hold").getToken();
+    assertThat(hold.hasSameStreams(earlier)).as("both runs are in one stream").isTrue();
     Frontier release = publish(south, 2, hold, "release").getToken();
     scenario.runFor(10 * SECOND);
     assertThat(south.getNode().compareTokens(earlier, release)).isEqualTo(CausalOrder.BEFORE);
