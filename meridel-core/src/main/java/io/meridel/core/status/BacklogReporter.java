@@ -19,12 +19,12 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.peer.DeliveryReport;
 import io.meridel.wire.peer.StatusReport;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,22 +108,21 @@ public final class BacklogReporter {
     if (elapsed >= Timing.REFRESH_INTERVAL_MICROS) {
       sampledAt = context.getNow();
       double seconds = (double) elapsed / SECOND;
+      Map<String, Long> backlogBySite = countBacklogBySite();
       for (String site : roster.getSites()) {
-        backlogTrends.computeIfAbsent(site, _ -> new Trend()).sample(countBacklog(site), seconds);
+        backlogTrends
+            .computeIfAbsent(site, _ -> new Trend())
+            .sample(backlogBySite.getOrDefault(site, 0L), seconds);
         if (exchange.isReachable(site)) {
           lastReachableTimes.put(site, context.getNow());
         }
       }
-      behindSites =
-          streams.getUndelivered().stream()
-              .filter(stream -> stream.getDelivered() < sampledKnown.get(stream.getId()))
-              .map(StreamState::getSite)
-              .collect(Collectors.toSet());
+      behindSites = findBehindSites();
       sampledKnown = streams.collectUndelivered(StreamState::getKnown);
       long backlogCount =
           roster.getSites().stream()
               .filter(behindSites::contains)
-              .mapToLong(this::countBacklog)
+              .mapToLong(backlogBySite::get)
               .sum();
       totalTrend.sample(backlogCount, seconds);
       neighbors.sendReports(backlogCount, totalTrend.predictSeconds(backlogCount));
@@ -158,7 +157,22 @@ public final class BacklogReporter {
   }
 
   List<NodeStatus.SiteStatus> listSites() {
-    return roster.getSites().stream().map(this::describeSite).toList();
+    Map<String, Long> backlogBySite = countBacklogBySite();
+    return roster.getSites().stream()
+        .map(site -> describeSite(site, backlogBySite.getOrDefault(site, 0L)))
+        .toList();
+  }
+
+  /** Returns the sites with a stream that is not delivered up to {@link #sampledKnown}. */
+  private Set<String> findBehindSites() {
+    Set<String> sites = new HashSet<>();
+    for (StreamState stream : streams.getUndelivered()) {
+      if (!sites.contains(stream.getSite())
+          && stream.getDelivered() < sampledKnown.get(stream.getId())) {
+        sites.add(stream.getSite());
+      }
+    }
+    return sites;
   }
 
   private void sampleStalls() {
@@ -203,8 +217,7 @@ public final class BacklogReporter {
     return !site.equals(context.getSelf().site()) && stalledLinks.isStalled(site);
   }
 
-  private NodeStatus.SiteStatus describeSite(String site) {
-    long backlog = countBacklog(site);
+  private NodeStatus.SiteStatus describeSite(String site, long backlog) {
     boolean reachable = exchange.isReachable(site);
     boolean direct = neighbors.isLinked(site);
     long reachableAt = lastReachableTimes.getOrDefault(site, startedAt);
@@ -229,11 +242,12 @@ public final class BacklogReporter {
         limit == 0 ? null : limit);
   }
 
-  private long countBacklog(String site) {
-    return streams.getUndelivered().stream()
-        .filter(stream -> stream.getSite().equals(site))
-        .mapToLong(stream -> stream.getKnown() - stream.getDelivered())
-        .sum();
+  private Map<String, Long> countBacklogBySite() {
+    Map<String, Long> backlogBySite = new HashMap<>();
+    for (StreamState stream : streams.getUndelivered()) {
+      backlogBySite.merge(stream.getSite(), stream.getKnown() - stream.getDelivered(), Long::sum);
+    }
+    return backlogBySite;
   }
 
   private NodeStatus.HeldStatus describeHeld(Deliverer.HeldStream held) {

@@ -247,6 +247,9 @@ public final class MergeForecast {
     Frontier expanded = streams.expand(frontier);
     Map<StreamState, Long> coveredByStream = new HashMap<>();
     for (StreamState stream : streams.getUnstable()) {
+      if (stream.getDelivered() <= stream.getStable()) {
+        continue;
+      }
       long covered = Math.max(stream.getStable(), expanded.get(stream.getId()));
       if (covered < stream.getDelivered()) {
         coveredByStream.put(stream, covered);
