@@ -96,8 +96,19 @@ is from before the larger first window, and has the shrinking rule above. The se
 | `loss-begins` | 0.87, 1.07 | |
 | `queue-shrinks` | 0.92, 1.06 | |
 
+## Live traffic
+
+`bin/lossy-run` at 2,000 msg/s on 12 cores, one run each; the worst p99 of three intervals, in ms. Beside 70 starting JVMs, both cases failed with the present code.
+
+| Case | Before | Now |
+|---|---|---|
+| 1% loss | 602 | 528 |
+| All flows expire every 8 s | 913 | **1,012** |
+
 ## Open
 
+- Expired flows may take about 100 ms longer to replace, since the other connections of a peer now open only after the race. One run does not separate that from noise.
+- 1% loss at 30,000 msg/s was not run again.
 - `shallow-600ms-10M` and `20ms-1G` miss the rate. Three cells of 3 s have no result, and `delay-falls` none since it missed. A new connection took 20 to 35 s for its first 261 KB at 3 s.
 - Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. A run beside 70 starting JVMs had two view changes.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
