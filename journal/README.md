@@ -131,6 +131,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [The test suite on 2 cores](test-suite-time.md)
 - [An independent check of the promises](independent-check.md)
 - [Check of the range fetch and the bulk path](check-of-range-fetch-and-bulk-path.md)
+- [Check of backlog by answers, the appended manifest and the direct failover](check-of-answers-manifest-and-failover.md)
 - [Independent check of the outbox](check-of-the-outbox.md)
 - [Reviews of changes to the fault tests](fault-test-review.md)
 - [Review of the tests that changed since 0.3.0](review-of-changed-tests.md)
