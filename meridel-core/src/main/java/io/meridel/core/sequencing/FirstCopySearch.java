@@ -35,12 +35,20 @@ final class FirstCopySearch {
   /** The cost of a journal record or a matching batch, in addition to 1 for each run. */
   private static final int RECORD_COST = 64;
 
+  /** Bounds the disk tasks behind which the server's other reads wait. */
+  private static final int MAX_READ_TASK_COUNT = 16;
+
+  private static final int MAX_HEADERS_PER_TASK = 64;
+
   private final Context context;
   private final StreamTable streams;
   private final Journal journal;
 
   /** In descending order of {@link Scan#endIndex}. */
   private final ArrayDeque<Scan> scans = new ArrayDeque<>();
+
+  private final ArrayDeque<HeaderRead> queuedReads = new ArrayDeque<>();
+  private int readTaskCount;
 
   FirstCopySearch(Context context, StreamTable streams, Journal journal) {
     this.context = context;
@@ -119,6 +127,45 @@ final class FirstCopySearch {
     return active;
   }
 
+  private void startReads() {
+    Log log = context.getLog();
+    while (readTaskCount < MAX_READ_TASK_COUNT && !queuedReads.isEmpty()) {
+      List<HeaderRead> reads = new ArrayList<>();
+      List<BatchLocation> locations = new ArrayList<>();
+      while (reads.size() < MAX_HEADERS_PER_TASK && !queuedReads.isEmpty()) {
+        HeaderRead read = queuedReads.removeFirst();
+        BatchLocation location =
+            log.findBatch(read.stream(), read.ranges().getFirst().streamSequence());
+        if (location == null) {
+          read.request().pendingReadCount--;
+        } else {
+          reads.add(read);
+          locations.add(location);
+        }
+      }
+      if (!reads.isEmpty()) {
+        readTaskCount++;
+        log.readHeaders(locations, headers -> finishReads(reads, headers));
+      }
+    }
+  }
+
+  /** A read fails only as the first of its task. Later reads without a header are repeated. */
+  private void finishReads(List<HeaderRead> reads, List<BatchHeader> headers) {
+    readTaskCount--;
+    for (int index = 0; index < headers.size(); index++) {
+      HeaderRead read = reads.get(index);
+      for (Range range : read.ranges()) {
+        read.request().copies.add(range.createCopy(headers.get(index)));
+      }
+    }
+    int finishedCount = Math.max(1, headers.size());
+    reads.subList(0, finishedCount).forEach(read -> read.request().pendingReadCount--);
+    reads.subList(finishedCount, reads.size()).reversed().forEach(queuedReads::addFirst);
+    startReads();
+    context.wakeAt(context.getNow());
+  }
+
   /** The search for the messages of one run. */
   final class Request {
     private final Publisher.Stored stored;
@@ -186,22 +233,14 @@ final class FirstCopySearch {
     }
 
     private void readCopies(long stream, List<Range> ranges) {
-      Log log = context.getLog();
-      BatchLocation location = log.findBatch(stream, ranges.getFirst().streamSequence());
-      if (location == null) {
-        return;
-      }
       pendingReadCount++;
-      log.readHeaders(
-          List.of(location),
-          headers -> {
-            pendingReadCount--;
-            headers.forEach(
-                header -> ranges.forEach(range -> copies.add(range.createCopy(header))));
-            context.wakeAt(context.getNow());
-          });
+      queuedReads.add(new HeaderRead(this, stream, ranges));
+      startReads();
     }
   }
+
+  /** The read of the header of the batch that contains {@code ranges}. */
+  private record HeaderRead(Request request, long stream, List<Range> ranges) {}
 
   /** Messages that are consecutive in their producer's numbers and in one batch. */
   private record Range(long firstSequence, int count, long streamSequence) {
