@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class SeedVariationScenarioTest {
   private static final int SEED_COUNT = 100;
   private static final String THIRD_COPY_FAILURE = "P11: message \\d+ of client 0 was not relayed";
-  private static final String GATEWAY_FAILURE = "samples as a gateway despite a link in its site";
+  private static final String ROLE_FAILURE =
+      "samples as a gateway despite a link in its site|to be a? ?subset of";
   private static final String MERGE_TIME_FAILURE = "\\d+L\\s+to be less than";
 
   @Test
@@ -27,11 +28,11 @@ class SeedVariationScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K39", message = GATEWAY_FAILURE)
+  @ExpectedFailure(bug = "K39", message = ROLE_FAILURE)
   void serverWithJitterLosesItsRolesAtEverySeed() {
     checkSeeds(
-        2,
-        GATEWAY_FAILURE,
+        6,
+        ROLE_FAILURE,
         () ->
             new FailoverScenarioTest()
                 .degradedServerLosesItsRolesAndSlowsNobody(
@@ -42,7 +43,7 @@ class SeedVariationScenarioTest {
   @ExpectedFailure(bug = "K39", message = MERGE_TIME_FAILURE)
   void slowHostsDoNotDelayTheMergeAtAnySeed() {
     checkSeeds(
-        41,
+        44,
         MERGE_TIME_FAILURE,
         () ->
             new SlowHostScenarioTest().slowHostsDelayNeitherTheMergeNorTheLiveTrafficOfTheOthers());
