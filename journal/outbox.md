@@ -83,7 +83,7 @@ Seeds 500001..507200 then had one failure, 502206, whose outbox never drained. A
 position to 187. Only an active relay forgot its queried position, so every later write was rejected. `OutboxRelayTest` fails without the fix.
 
 Seeds 600001..610000 had one more, 606214: a message preceded one that its server had delivered before the `enqueue`, and that its app had not read. An assignment omits the dependency of the
-earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment. With both fixes, 10,000 fresh seeds pass: 700001..710000.
+earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment. With both fixes, 10,000 fresh seeds pass: 700001..710000. With entry marks, at 3e4a622e, so do 810001..820000.
 
 SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
 
