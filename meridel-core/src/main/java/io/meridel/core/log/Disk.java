@@ -83,7 +83,7 @@ public interface Disk extends DiskReader {
     BACKLOG
   }
 
-  /** A file that is open for writing. One thread may sync it while another writes. */
+  /** A file that is open for writing. Threads may sync it while another writes. */
   interface Output extends AutoCloseable {
     /**
      * Reserves space and extends the file to at least {@code size} bytes.

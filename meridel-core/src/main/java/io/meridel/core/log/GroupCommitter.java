@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * Writes and syncs appended records in groups.
  *
  * <p>A small group is written and synced by one task, which saves two thread switches. A large one
- * is written while the previous one syncs. A segment is synced through its seal before the next one
- * is written, so only the last main segment in use can have a torn tail.
+ * is queued behind the running write, so the writer does not wait for the node's next cycle. The
+ * task that writes a seal also syncs it, so only the last main segment in use can have a torn tail.
  */
 final class GroupCommitter {
   private static final int MIN_PIPELINED_BYTES = 256 * 1024;
   private static final int MAX_GROUP_BYTES = 8 << 20;
+  private static final int MAX_WRITING_BYTES = 2 * MAX_GROUP_BYTES;
 
   /** Long enough that a busy log, whose next write says the same, writes no END records. */
   private static final long END_RECORD_DELAY_MILLIS = 50;
@@ -31,9 +32,12 @@ final class GroupCommitter {
   private long durablePosition;
   private long appendedMainBytes;
   private long committedMainBytes;
+  private long submittedMainBytes;
   private long durableMainBytes;
-  private boolean writing;
-  private boolean syncing;
+
+  /** The submitted tasks that sync and have not completed. */
+  private int syncCount;
+
   private boolean endRecordScheduled;
 
   /** What follows a record's header. */
@@ -115,27 +119,41 @@ final class GroupCommitter {
 
   /** Starts whatever write and sync can start now. */
   void startWork() {
-    boolean large =
-        committedMainBytes - (written == null ? 0 : written.mainBytes()) >= MIN_PIPELINED_BYTES;
-    if (!writing && (large || !syncing)) {
+    while (canStartWrite()) {
+      boolean large = hasLargeGroup();
       List<Pending> group = takeGroup();
-      if (!group.isEmpty()) {
-        write(group, !large);
+      if (group.isEmpty()) {
+        break;
       }
+      write(group, !large || group.getLast().end().sealed());
     }
     Boundary target = written;
-    if (!syncing && target != null && target.position() > durablePosition) {
-      syncing = true;
+    if (syncCount == 0 && target != null && target.position() > durablePosition) {
+      syncCount++;
       Disk.Output output = Objects.requireNonNull(target.segment().output);
       disk.execute(Disk.Queue.SYNC, output::sync, () -> finishSync(target));
     }
   }
 
+  private boolean canStartWrite() {
+    return hasLargeGroup() ? computeWritingBytes() < MAX_WRITING_BYTES : isIdle();
+  }
+
+  private boolean hasLargeGroup() {
+    return committedMainBytes - submittedMainBytes >= MIN_PIPELINED_BYTES;
+  }
+
+  private long computeWritingBytes() {
+    return submittedMainBytes - (written == null ? 0 : written.mainBytes());
+  }
+
+  private boolean isIdle() {
+    return computeWritingBytes() == 0 && syncCount == 0;
+  }
+
   private List<Pending> takeGroup() {
     Pending first = queue.peek();
-    boolean awaitingSeal =
-        written != null && written.sealed() && durablePosition < written.position();
-    if (first == null || awaitingSeal || !first.end().segment().isReady()) {
+    if (first == null || !first.end().segment().isReady()) {
       return List.of();
     }
     List<Pending> group = new ArrayList<>();
@@ -156,8 +174,8 @@ final class GroupCommitter {
     Boundary end = group.getLast().end();
     Disk.Output output = Objects.requireNonNull(end.segment().output);
     int syncedOffset = end.segment().syncedOffset;
-    writing = true;
-    syncing |= withSync;
+    submittedMainBytes = end.mainBytes();
+    syncCount += withSync ? 1 : 0;
     disk.execute(
         Disk.Queue.WRITE,
         () -> {
@@ -167,7 +185,6 @@ final class GroupCommitter {
           }
         },
         () -> {
-          writing = false;
           written = end;
           if (withSync) {
             finishSync(end);
@@ -178,10 +195,13 @@ final class GroupCommitter {
   }
 
   private void finishSync(Boundary end) {
-    syncing = false;
-    durablePosition = end.position();
-    durableMainBytes = end.mainBytes();
-    end.segment().syncedOffset = end.offset();
+    syncCount--;
+    // The sync of a seal can overtake an earlier one, which is on another queue.
+    if (end.position() > durablePosition) {
+      durablePosition = end.position();
+      durableMainBytes = end.mainBytes();
+      end.segment().syncedOffset = end.offset();
+    }
     if (end.sealed()) {
       disk.execute(Disk.Queue.SYNC, Objects.requireNonNull(end.segment().output)::close, () -> {});
     } else if (!endRecordScheduled) {
@@ -196,7 +216,7 @@ final class GroupCommitter {
   private void writeEndRecord() {
     endRecordScheduled = false;
     Boundary end = written;
-    if (end != null && !end.sealed() && !writing && !syncing) {
+    if (end != null && !end.sealed() && isIdle()) {
       Disk.Output output = Objects.requireNonNull(end.segment().output);
       ByteBuffer record =
           RecordHeader.createTrailer(RecordHeader.END, end.offset(), end.journalEnd())

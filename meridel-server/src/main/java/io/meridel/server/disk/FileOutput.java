@@ -1,5 +1,6 @@
 package io.meridel.server.disk;
 
+import org.jspecify.annotations.Nullable;
 import io.meridel.core.log.Disk;
 import io.meridel.core.log.DiskFullException;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class FileOutput implements Disk.Output {
   private final LongConsumer growthListener;
   private final Consumer<FileOutput> closeListener;
   private boolean appended;
+  private @Nullable RuntimeException syncFailure;
 
   FileOutput(
       Path path,
@@ -74,9 +76,18 @@ final class FileOutput implements Disk.Output {
     FileOperation.run("write", path, () -> appender.append(path, channel, offset, buffers));
   }
 
+  /** Linux reports a writeback error to only one sync of a descriptor, so later ones fail here. */
   @Override
-  public void sync() {
-    FileOperation.run("sync", path, () -> channel.force(false));
+  public synchronized void sync() {
+    if (syncFailure != null) {
+      throw syncFailure;
+    }
+    try {
+      FileOperation.run("sync", path, () -> channel.force(false));
+    } catch (RuntimeException e) {
+      syncFailure = e;
+      throw e;
+    }
   }
 
   @Override
