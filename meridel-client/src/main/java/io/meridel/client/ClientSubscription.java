@@ -230,7 +230,9 @@ public final class ClientSubscription implements AutoCloseable {
     } finally {
       message.detach();
     }
-    receiver.reportProgress();
+    if (!io.meridel.wire.Experiment.LISTENER) {
+ receiver.reportProgress();
+}
     return !closed;
   }
 

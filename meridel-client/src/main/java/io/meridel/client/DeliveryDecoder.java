@@ -45,6 +45,9 @@ final class DeliveryDecoder {
     for (long sequence = delivery.firstSequence(); sequence <= lastSequence; sequence++) {
       int index = Math.toIntExact(sequence - header.firstSequence());
       reader.advanceTo(index);
+ if (io.meridel.wire.Experiment.LISTENER) {
+ reader.prefetchPayloads();
+}
       if (!consumer.test(new Message(origin, ids.resolveId(index), sequence, reader))) {
         return;
       }

@@ -19,7 +19,7 @@ public final class SubscriptionOptions {
   boolean fromState;
   boolean withViews;
   String durableName = "";
-  int windowBytes = 16 << 20;
+  int windowBytes = io.meridel.wire.Experiment.WINDOW_FACTOR * (16 << 20);
   boolean borrowMessages;
   @Nullable Duration cursorTimeout;
 

@@ -78,7 +78,7 @@ final class RecordAppender {
             batch.bytes().size(),
             header.custodians().contains(parts.indexFiles().serverId()));
     tail.addBatch(segment, location);
-    recent.add(location, batch, position);
+    recent.add(location, io.meridel.wire.Experiment.SENDFILE ? new Batch(header, new io.meridel.wire.StoredBuffer(batch.bytes(), parts.disk().getLocation() + "/" + segment.file.name(), location.offset())) : batch, position);
     recent.evict(committer.getWrittenPosition());
     observer.onBatchAppended(location);
   }

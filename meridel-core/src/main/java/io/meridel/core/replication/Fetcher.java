@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fetcher implements InventorySender.Upstreams {
   private static final int MAX_WINDOW_BYTES = 32 << 20;
-  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
+  private static final int MAX_SITE_WINDOW_BYTES = Math.min(2, io.meridel.wire.Experiment.WINDOW_FACTOR) * (16 << 20);
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;

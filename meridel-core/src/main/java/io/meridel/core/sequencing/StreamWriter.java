@@ -33,7 +33,7 @@ import java.util.Set;
 final class StreamWriter {
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCH_RUNS = 1024;
-  private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = Math.min(2, io.meridel.wire.Experiment.WINDOW_FACTOR) * (32L << 20);
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final int MAX_BATCHES_PER_CYCLE = 64;
 

@@ -72,7 +72,7 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
     thoroughPermit = new Semaphore(isThoroughEnabled ? 1 : 0);
     workers =
         Executors.newFixedThreadPool(
-            Math.max(1, settings.cores() * 3 / 4), new DefaultThreadFactory("encoder", true));
+            io.meridel.wire.Experiment.FEW_THREADS ? 1 : Math.max(1, settings.cores() * 3 / 4), new DefaultThreadFactory("encoder", true));
   }
 
   @Override

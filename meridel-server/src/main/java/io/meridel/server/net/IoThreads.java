@@ -45,7 +45,7 @@ public final class IoThreads implements AutoCloseable {
   private IoThreads(String name, int cores, PooledByteBufAllocator allocator, boolean moderated) {
     this.cores = cores;
     this.allocator = allocator;
-    int threadCount = cores <= 2 ? 1 : cores;
+    int threadCount = cores <= 2 ? 1 : io.meridel.wire.Experiment.FEW_THREADS ? (moderated ? 4 : 3) : cores;
     ThreadFactory threads = new DefaultThreadFactory(name);
     group =
         moderated

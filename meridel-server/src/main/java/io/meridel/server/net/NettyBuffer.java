@@ -25,6 +25,9 @@ public final class NettyBuffer implements SharedBuffer {
 
   /** Returns the same memory as a {@link ByteBuf} that keeps {@code bytes} until it is released. */
   public static ByteBuf retainAsByteBuf(SharedBuffer bytes) {
+    if (bytes instanceof io.meridel.wire.StoredBuffer stored) {
+ return retainAsByteBuf(stored.memory());
+}
     if (bytes instanceof NettyBuffer netty) {
       return netty.owner.retainedSlice(netty.ownerOffset, netty.size());
     }

@@ -39,6 +39,13 @@ public final class OutboundFrames {
   }
 
   /** Hands the buffers to {@code channel}, on its thread, with one flush. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public ChannelFuture writeTo(Channel channel, io.meridel.wire.StoredBuffer stored) {
+    channel.write(buffers.getFirst());
+    buffers.getLast().release();
+    return channel.writeAndFlush(new io.netty.channel.DefaultFileRegion(new java.io.File(stored.path()), stored.fileOffset(), stored.size()));
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one.
   public ChannelFuture writeTo(Channel channel) {
     for (int index = 0; index < buffers.size() - 1; index++) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * #hasFreeSpace} first. An empty queue always has space, so stalled consumers cannot starve others.
  */
 final class DeliveryQueue {
-  private static final long WINDOW_BYTES = 8 << 20;
+  private static final long WINDOW_BYTES = io.meridel.wire.Experiment.WINDOW_FACTOR * (8L << 20);
 
   /** The window while the total is exhausted. */
   private static final long MIN_WINDOW_BYTES = 16 << 10;

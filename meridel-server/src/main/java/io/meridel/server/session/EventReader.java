@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventReader {
   /** Reads complete once in a cycle, so this bounds what a subscriber gets in one. */
-  private static final int MAX_PENDING_BYTES = 8 << 20;
+  private static final int MAX_PENDING_BYTES = io.meridel.wire.Experiment.WINDOW_FACTOR * (8 << 20);
 
   /** The least that an event counts for, which bounds the number of pending ones. */
   private static final int MIN_EVENT_BYTES = 16 << 10;

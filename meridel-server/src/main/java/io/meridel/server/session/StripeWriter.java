@@ -26,7 +26,7 @@ final class StripeWriter {
 
   private static final long INTERVAL_NANOS = 20_000_000;
   private static final long EXCESS_BYTES_BEFORE_OFFER = 64 << 20;
-  private static final long MAX_UNWRITTEN_BYTES = 2 << 20;
+  private static final long MAX_UNWRITTEN_BYTES = io.meridel.wire.Experiment.WINDOW_FACTOR * (2L << 20);
 
   private final Consumer<ServerFrame> mainOutput;
   private final FrameEncoder encoder;
@@ -69,7 +69,7 @@ final class StripeWriter {
     frames.add(encoder, ServerFrame.CODEC, delivery);
     stripe.unwrittenBytes.addAndGet(frames.getByteCount());
     totalUnwrittenBytes.charge(frames.getByteCount());
-    Tasks.post(stripe.channel.eventLoop(), () -> writeFrames(stripe, frames));
+    Tasks.post(stripe.channel.eventLoop(), () -> writeFrames(stripe, frames, delivery.batch().bytes()));
     mainOutput.accept(new ServerFrame.Striped(stripe.index));
   }
 
@@ -80,7 +80,7 @@ final class StripeWriter {
       intervalBytes = 0;
     }
     intervalBytes += bytes;
-    if (intervalBytes <= MAIN_BYTES_PER_INTERVAL || bytes < MIN_STRIPED_BYTES) {
+    if ((intervalBytes <= MAIN_BYTES_PER_INTERVAL && !(io.meridel.wire.Experiment.ONLY_STRIPES && !stripes.isEmpty())) || bytes < MIN_STRIPED_BYTES) {
       return false;
     }
     boolean offered = excessBytes >= EXCESS_BYTES_BEFORE_OFFER;
@@ -109,9 +109,8 @@ final class StripeWriter {
     return selected;
   }
 
-  private void writeFrames(Stripe stripe, OutboundFrames frames) {
-    frames
-        .writeTo(stripe.channel)
+  private void writeFrames(Stripe stripe, OutboundFrames frames, io.meridel.wire.SharedBuffer bytes) {
+    (bytes instanceof io.meridel.wire.StoredBuffer stored ? frames.writeTo(stripe.channel, stored) : frames.writeTo(stripe.channel))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .addListener(
             _ -> {

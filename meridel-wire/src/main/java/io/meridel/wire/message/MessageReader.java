@@ -116,6 +116,24 @@ public final class MessageReader {
     return copyRange(getPayloads(), headersOffset + headersLength, payloadLength);
   }
 
+  private int prefetchedOffset;
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
+  /** Loads the next 64 KiB of payloads into this core's cache, unless that is done. */
+  public void prefetchPayloads() {
+    if (getPayloadEnd() > prefetchedOffset && block.getCompression() == Compression.NONE) {
+      ByteBuffer bytes = getPayloads();
+      int end = Math.min(bytes.limit(), headersOffset + (64 << 10));
+      int sum = 0;
+      for (int offset = Math.max(prefetchedOffset, headersOffset); offset < end; offset += 64) {
+        sum += bytes.get(offset);
+      }
+      prefetchedOffset = end;
+      prefetchSum += sum;
+    }
+  }
+
   int getPayloadEnd() {
     return headersOffset + headersLength + payloadLength;
   }
