@@ -38,8 +38,11 @@ final class Stripe {
       ClientFrame.Hello hello,
       String key) {
     try {
-      connection.open(address, sslEngineFactory, hello);
-      connection.writeFrame(new ClientFrame.JoinStripe(key));
+      int serverVersion = connection.open(address, sslEngineFactory, hello).version();
+      connection.writeFrame(
+          serverVersion >= ClientProtocol.SERVER_VERSION
+              ? new ClientFrame.JoinVerifiedStripe(key)
+              : new ClientFrame.JoinStripe(key));
       for (int frameCount = 1; ; frameCount++) {
         if (frameCount % FRAMES_PER_WRITE == 0) {
           // The frame has no effect. BoringSSL closes after 32 key updates with no data between

@@ -78,7 +78,8 @@ final class RecordAppender {
             batch.bytes().size(),
             header.custodians().contains(parts.indexFiles().serverId()));
     tail.addBatch(segment, location);
-    recent.add(location, batch, position);
+    recent.add(
+        location, FileBackedBuffer.addLocation(batch, segment.file.name(), location), position);
     recent.evict(committer.getWrittenPosition());
     observer.onBatchAppended(location);
   }

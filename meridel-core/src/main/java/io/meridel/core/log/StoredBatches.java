@@ -15,7 +15,9 @@ final class StoredBatches {
 
   /** The caller releases the result's bytes. */
   static @Nullable Batch readBatch(DiskReader reader, String fileName, BatchLocation location) {
-    return verify(readOrEmpty(reader, fileName, location.offset(), location.length()), location);
+    Batch batch =
+        verify(readOrEmpty(reader, fileName, location.offset(), location.length()), location);
+    return batch == null ? null : FileBackedBuffer.addLocation(batch, fileName, location);
   }
 
   static BatchCondition checkBatch(DiskReader reader, String fileName, BatchLocation location) {

@@ -1,5 +1,6 @@
 package io.meridel.server.net;
 
+import io.meridel.core.log.FileBackedBuffer;
 import io.meridel.wire.SharedBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
@@ -25,6 +26,9 @@ public final class NettyBuffer implements SharedBuffer {
 
   /** Returns the same memory as a {@link ByteBuf} that keeps {@code bytes} until it is released. */
   public static ByteBuf retainAsByteBuf(SharedBuffer bytes) {
+    if (bytes instanceof FileBackedBuffer backed) {
+      return retainAsByteBuf(backed.memory());
+    }
     if (bytes instanceof NettyBuffer netty) {
       return netty.owner.retainedSlice(netty.ownerOffset, netty.size());
     }

@@ -4,6 +4,7 @@ import io.meridel.wire.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.FileRegion;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,18 @@ public final class OutboundFrames {
       channel.write(buffers.get(index));
     }
     return channel.writeAndFlush(buffers.getLast());
+  }
+
+  /**
+   * Like {@link #writeTo(Channel)}, but sends {@code tail} in place of as many bytes at the end of
+   * the last attachment, which must be larger.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one.
+  public ChannelFuture writeTo(Channel channel, FileRegion tail) {
+    ByteBuf last = buffers.getLast();
+    last.writerIndex(last.writerIndex() - Math.toIntExact(tail.count()));
+    buffers.forEach(channel::write);
+    return channel.writeAndFlush(tail);
   }
 
   public void release() {

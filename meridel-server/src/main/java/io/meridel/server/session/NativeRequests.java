@@ -89,7 +89,11 @@ final class NativeRequests {
 
     this.batchWriter =
         new StripeWriter(
-            output::send, client.getChannel().alloc(), services.stripeBytes, this::offerStripes);
+            services.getConfig().pageCachedDirectory(),
+            output::send,
+            client.getChannel().alloc(),
+            services.stripeBytes,
+            this::offerStripes);
     this.permissions = permissions;
     this.executor = task -> Tasks.post(client.getChannel().eventLoop(), task);
   }
@@ -141,11 +145,8 @@ final class NativeRequests {
           subscription.reportPredictedLag(millis);
         }
       }
-      case ClientFrame.JoinStripe(String key) -> {
-        services.stripeOffers.acceptOffer(key, client.getChannel());
-        // The main connection's idle timeout applies to its stripes.
-        client.setIdleTimeout(0, () -> {});
-      }
+      case ClientFrame.JoinStripe(String key) -> joinStripe(key, false);
+      case ClientFrame.JoinVerifiedStripe(String key) -> joinStripe(key, true);
       case ClientFrame.Cancel(long id) -> endRequest(id);
       case ClientFrame.Subscribe request ->
           beginRequest(request.id(), () -> subscribe(request, null));
@@ -417,6 +418,12 @@ final class NativeRequests {
     subscriptions.put(request.id(), subscription);
     enableMoveAdvice();
     return subscription;
+  }
+
+  private void joinStripe(String key, boolean verified) {
+    services.stripeOffers.acceptOffer(key, client.getChannel(), verified);
+    // The main connection's idle timeout applies to its stripes.
+    client.setIdleTimeout(0, () -> {});
   }
 
   private void offerStripes(StripeWriter writer) {

@@ -8,6 +8,8 @@ import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.message.MessageLimits;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
  *     an outcome, and bytes that are queued for subscribers
  * @param requestBytes the limit on the heap for large tokens and filters
  * @param retainedQuotaBytes the setting that {@link #computeRetainedQuota} starts from
+ * @param pageCachedDirectory the data directory, or null if appends bypass the page cache
  */
 public record SessionConfig(
     long clusterId,
@@ -27,7 +30,8 @@ public record SessionConfig(
     int maxConnections,
     long bufferBytes,
     long requestBytes,
-    long retainedQuotaBytes) {
+    long retainedQuotaBytes,
+    @Nullable Path pageCachedDirectory) {
   /** The published bytes of one connection that may lack an outcome. */
   public static final int PUBLISH_WINDOW_BYTES = 16 << 20;
 
@@ -54,7 +58,8 @@ public record SessionConfig(
         limitConnections(settings.maxConnections(), getFileLimit()),
         config.readMemoryLimits().computeClientBufferBytes(settings.maxPayload().bytes()),
         Runtime.getRuntime().maxMemory() / 8,
-        settings.retainedQuota().bytes());
+        settings.retainedQuota().bytes(),
+        settings.directIo() ? null : config.getDataDirectory());
   }
 
   /**

@@ -22,14 +22,14 @@ final class StripeOffers {
   }
 
   /** Makes {@code stripe} a part of the connection that got {@code key}. They close together. */
-  void acceptOffer(String key, Channel stripe) {
+  void acceptOffer(String key, Channel stripe, boolean verified) {
     Offer offer = offers.remove(key);
     if (offer == null) {
       throw new SessionException(ErrorCode.NOT_FOUND, "no open stripe offer has this key");
     }
     offer.main.closeFuture().addListener(_ -> closeChannel(stripe));
     stripe.closeFuture().addListener(_ -> closeChannel(offer.main));
-    offer.writer.addStripe(offer.index, stripe);
+    offer.writer.addStripe(offer.index, stripe, verified);
   }
 
   private static void closeChannel(Channel channel) {

@@ -1,11 +1,17 @@
 package io.meridel.server.session;
 
+import io.meridel.core.log.FileBackedBuffer;
 import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.net.OutboundFrames;
+import io.meridel.wire.Batch;
 import io.meridel.wire.client.ServerFrame;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.FileRegion;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Spreads the batches of a fast client over additional connections, its stripes, because one I/O
  * thread sends less than a server delivers (journal/striped-delivery.md). A small frame on the main
  * connection takes the position of each striped one, so the order of frames does not change.
+ *
+ * <p>Without TLS the kernel sends a recent batch's body from the page cache, which saves clearing
+ * and filling the socket's pages (journal/bulk-live.md). The body's checksum is sent from memory,
+ * so a client that stalls until the log reuses the file rejects the frame and reconnects.
  */
 final class StripeWriter {
   /** A smaller frame costs less to send than to pass to another thread. */
@@ -28,6 +38,10 @@ final class StripeWriter {
   private static final long EXCESS_BYTES_BEFORE_OFFER = 64 << 20;
   private static final long MAX_UNWRITTEN_BYTES = 4 << 20;
 
+  /** The kernel may have evicted an older batch, whose read would block the I/O thread. */
+  private static final long MAX_SENDFILE_AGE_MILLIS = 5_000;
+
+  private final @Nullable Path pageCachedDirectory;
   private final Consumer<ServerFrame> mainOutput;
   private final FrameEncoder encoder;
   private final Quota totalUnwrittenBytes;
@@ -39,24 +53,35 @@ final class StripeWriter {
   private long excessBytes;
   private int rotationCount;
 
-  private record Stripe(int index, Channel channel, AtomicLong unwrittenBytes) {}
+  private record Stripe(
+      int index, Channel channel, boolean takesFiles, AtomicLong unwrittenBytes) {}
 
-  /** {@code offerAction} runs once, when the client has proved fast enough to need stripes. */
+  /**
+   * {@code offerAction} runs once, when the client has proved fast enough to need stripes. For
+   * {@code pageCachedDirectory} see {@link SessionConfig}.
+   */
   StripeWriter(
+      @Nullable Path pageCachedDirectory,
       Consumer<ServerFrame> mainOutput,
       ByteBufAllocator allocator,
       Quota totalUnwrittenBytes,
       Consumer<StripeWriter> offerAction) {
+    this.pageCachedDirectory = pageCachedDirectory;
     this.mainOutput = mainOutput;
     this.encoder = new FrameEncoder(allocator);
     this.totalUnwrittenBytes = totalUnwrittenBytes;
     this.offerAction = offerAction;
   }
 
-  /** Thread-safe. */
-  void addStripe(int index, Channel channel) {
+  /** {@code verified} is whether the client checks the batches' checksums. Thread-safe. */
+  void addStripe(int index, Channel channel, boolean verified) {
     OutboundFrames.configureChannel(channel);
-    stripes.add(new Stripe(index, channel, new AtomicLong()));
+    stripes.add(
+        new Stripe(
+            index,
+            channel,
+            verified && channel.pipeline().get(SslHandler.class) == null,
+            new AtomicLong()));
   }
 
   /** Borrows the delivery's batch. Called on the main connection's thread. */
@@ -70,7 +95,8 @@ final class StripeWriter {
     frames.add(encoder, ServerFrame.CODEC, delivery);
     stripe.unwrittenBytes.addAndGet(frames.getByteCount());
     totalUnwrittenBytes.charge(frames.getByteCount());
-    Tasks.post(stripe.channel.eventLoop(), () -> writeFrames(stripe, frames));
+    FileRegion body = stripe.takesFiles ? findBodyRegion(delivery.batch()) : null;
+    Tasks.post(stripe.channel.eventLoop(), () -> writeFrames(stripe, frames, body));
     mainOutput.accept(new ServerFrame.Striped(stripe.index));
   }
 
@@ -115,9 +141,23 @@ final class StripeWriter {
     return selected;
   }
 
-  private void writeFrames(Stripe stripe, OutboundFrames frames) {
-    frames
-        .writeTo(stripe.channel)
+  /** The region opens its file only when the socket reaches it. */
+  private @Nullable FileRegion findBodyRegion(Batch batch) {
+    if (pageCachedDirectory == null
+        || !(batch.bytes() instanceof FileBackedBuffer bytes)
+        || System.currentTimeMillis() - batch.header().timestampMillis()
+            > MAX_SENDFILE_AGE_MILLIS) {
+      return null;
+    }
+    int bodyBytes = batch.getBody().size();
+    return new DefaultFileRegion(
+        pageCachedDirectory.resolve(bytes.fileName()).toFile(),
+        bytes.fileOffset() + bytes.size() - bodyBytes,
+        bodyBytes);
+  }
+
+  private void writeFrames(Stripe stripe, OutboundFrames frames, @Nullable FileRegion body) {
+    (body == null ? frames.writeTo(stripe.channel) : frames.writeTo(stripe.channel, body))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .addListener(
             _ -> {

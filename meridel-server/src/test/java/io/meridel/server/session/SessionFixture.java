@@ -75,7 +75,8 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
             MAX_CONNECTIONS,
             BUFFER_BYTES,
             BUFFER_BYTES,
-            1 << 20);
+            1 << 20,
+            null);
     services =
         new SessionServices(
             loop,

@@ -280,6 +280,14 @@ public sealed interface ClientFrame {
   @Tag(30)
   record JoinStripe(String key) implements ClientFrame {}
 
+  /**
+   * Like {@link JoinStripe}, from a client that reconnects if a batch's checksum does not match.
+   * The server may then send bodies from its files. It needs {@link ClientProtocol#SERVER_VERSION}
+   * 4.
+   */
+  @Tag(95)
+  record JoinVerifiedStripe(String key) implements ClientFrame {}
+
   private static void checkRun(long session, long firstSequence, int count) {
     if (session < 1
         || firstSequence < 1

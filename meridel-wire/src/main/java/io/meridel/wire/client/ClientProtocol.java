@@ -13,8 +13,8 @@ public final class ClientProtocol {
 
   /**
    * The version in a {@link ServerFrame.Welcome}. Version 4 adds only {@link
-   * ClientFrame.DeclareEntryMarks}, so a client's hello keeps {@link #VERSION}, which servers of
-   * release 0.3.0 accept.
+   * ClientFrame.DeclareEntryMarks} and {@link ClientFrame.JoinVerifiedStripe}, so a client's hello
+   * keeps {@link #VERSION}, which servers of release 0.3.0 accept.
    */
   public static final int SERVER_VERSION = 4;
 
