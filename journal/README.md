@@ -40,12 +40,13 @@ Single bugs are in [bugs/](bugs/), under their ids.
 
 - [The live path: one publish, thousands of apps, and the fixed cost](live-path.md)
 - [The live path's limits](live-speed.md)
+- [Bulk publishers: towards twice Kafka's rate](bulk-live.md)
 - [Closed-loop admission](admission.md)
 - [Overload on a disk](overload.md)
 - [Fewer, larger cycles under load](cycle-moderation.md)
 - [The cost of each run](run-cost.md)
 - [Fewer bytes: level, dictionary or window](compression.md)
-- [The compiler's CPU time after a start](compiler-time.md)
+- [The compiler's CPU time after a start, and the ahead-of-time cache](compiler-time.md)
 - [Failover in a hot site](hot-site-failover.md)
 - [The client's data path](client-data-path.md)
 - [Alternatives that are built both ways](design-alternatives.md)

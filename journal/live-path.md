@@ -36,6 +36,15 @@ So 1.5 of 2.5 ms were waits that collect work, with nothing to collect. Without 
 **The target is missed.** These JVMs were 10 to 15 s old, and each later measurement was quicker than the one before, so a warm server is probably under 1 ms on tmpfs; that was not measured. On a disk an
 acknowledgement takes two syncs in a row, of the batch and then of its delivery record ([core-1](bugs/core-1-release-overtakes-acknowledged-hold.md)), which alone took about 0.9 ms. The three changes were not timed apart.
 
+### One sync in place of two
+
+We looked at two designs, and built neither. Each would save one sync of about 0.45 ms, which leaves ext4 above 1 ms.
+
+- **A tentative delivery record in the batch's own sync.** After a crash the server cannot tell whether it had acknowledged the run, so it must take the record as final. It may then have delivered a batch
+  that has one copy, on which later messages would depend. It would have to copy such batches before it becomes ready.
+- **An acknowledgement once the record is appended,** with the batch durable here and at a second server. A crash may then drop the record, so the server must deliver all its unblocked batches before it
+  answers a query. Every query would also wait for the record's sync, or the frontier would lack the acknowledged hold, as in core-1. So a client that publishes again at once gains nothing.
+
 ## Thousands of apps
 
 `bin/benchmark clients --system native --apps 10000 --rate 150000,150000,150000 --duration 6s`. Each app has three addresses and sends 15 msg/s, so nearly every run has one message.
@@ -95,8 +104,8 @@ A later session could accept that for messages that are not retained, and save a
 | Apps: sockets, stripes, listeners and the generator | 5.1; 3.4 | 0.44 |
 
 No thread is the limit, and 14 of 25 cores are in the kernel. A transfer of 2 KiB through a socket takes 2.6 µs, which is 0.8 GB/s for a core, half of what a loop over cached bytes gets.
-The kernel clears a page, fills it and drains it for each of 6 sockets, so with the files and checksums a message is passed over about 25 times, or 35 GB/s. We infer that memory bandwidth is the limit;
-no counter confirmed it. We had guessed page faults in the buffer pool, but the servers' threads had only a few thousand a second.
+The kernel clears a page, fills it and drains it for each of 6 sockets, so with the files and checksums a message is passed over about 25 times, or 35 GB/s. We inferred that memory bandwidth was the limit,
+[which was wrong](bulk-live.md). We had guessed page faults in the buffer pool, but the servers' threads had only a few thousand a second.
 `sendfile` for the three deliveries would save an estimated tenth, and nothing with TLS. Twice Kafka's rate needs a third of all passes removed.
 
 ## The fixed cost
@@ -111,7 +120,7 @@ A real idle server of 3 takes 0.055 to 0.09 cores, two thirds of it in 50 ticks 
 | Huge pages, and C2 after 1,000 calls in place of 5,000 | 0.078; 0.035 |
 
 So a tick costs 0.7 to 1 ms for fetching code after each sleep, whatever it does, and only fewer ticks or cycles help. Ticking retention, administration, sessions and groups at a fifth of the rate would save about 0.02
-cores, and was not built. Earlier C2 thresholds more than doubled the compiler's time in the first 10 s, when a restarted server needs its cores.
+cores, and was not built. Earlier C2 thresholds more than doubled the compiler's time in the first 10 s, and were [adopted later](compiler-time.md#earlier-c2-for-the-fixed-cost).
 
 The changes above remove wake-ups that the full-size run had: those for each live batch of up to 128 KiB at both ends, and a cycle for each ping and query. The interval between cycles now also reaches 3 ms on large servers,
 which [hosts of 6 cores](cpu-on-machines.md) had shown to pay. **Their effect at full size is not measured,** and we do not expect 0.45 cores from them. Six servers in three sites on the busy machine had 2,200 wake-ups a second
@@ -141,8 +150,10 @@ The runs with 3,000 apps were not repeated.
 
 ## Open
 
-1. Measure a server's cores and wake-ups at full size. If cycles still dominate, try 5 ms between them and a tick of 40 ms.
+1. The fixed cost. On 92 hosts at the peak, where each server has 3.5 times the publishes of one of 320, a server took 1.0 cores: 0.40 in the protocol thread, 0.27 for clients and 0.09 for peers. The thread's
+   profile is flat, with 16% in ticks. [Earlier compilation](compiler-time.md#earlier-c2-for-the-fixed-cost) saves 10 to 20% in a server's first minutes. Not tried: 5 ms between cycles, a tick of 40 ms, and one moderated
+   thread for all light clients. We estimate 0.03, 0.03 and 0.07 cores for them, which would not reach 0.45.
 2. Overload and flapping at full size, needless views, and the messages held for `previous_site`. A client whose query is late moves, and its next server then starts a site check. Queries no longer wait for the protocol thread,
    which may have removed most of those; it was not tested.
-3. The class-data archive of `bin/meridel` is trained with `--help`, so it has none of a server's classes. An AOT cache needs a training run with load, and the user's own JDK.
+3. One sync for an acknowledgement; see [above](#one-sync-in-place-of-two).
 4. Under overload a client still sends a run for each message. Lingering for a part of the outcome's latency would make overload cheaper, and the first trial above more stable.
