@@ -84,7 +84,8 @@ class SubscriptionLagTest {
     MeridelClient remote = harness.connectClient(harness.createClientOptions("site2-1"));
     cluster.changeNetwork(network -> network.cut("site1", "site2"));
     cluster.waitForView("site2", ProcessCluster.TIMEOUT);
-    for (int count = 0; count < 50; count++) {
+    // The messages exceed the window of the client, so some stay at the server.
+    for (int count = 0; count < 100; count++) {
       remote.publish("timetable", new byte[512 << 10]).join();
     }
     ProcessCluster.keepFaultFor(Duration.ofSeconds(2));
@@ -92,7 +93,7 @@ class SubscriptionLagTest {
     cluster.changeNetwork(network -> network.heal("site1", "site2"));
     waitUntil(
         "the merge ends",
-        () -> cluster.fetchStatus("site1-1").path("deliveredCount").asInt() == 50);
+        () -> cluster.fetchStatus("site1-1").path("deliveredCount").asInt() == 100);
     ProcessCluster.keepFaultFor(Duration.ofSeconds(5));
     long subscribedMillis = System.currentTimeMillis();
     CompletableFuture<Boolean> received = new CompletableFuture<>();
