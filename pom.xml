@@ -17,10 +17,14 @@
 
   <modules>
     <module>meridel-wire</module>
+    <module>meridel-storage</module>
+    <module>meridel-protocol</module>
+    <module>meridel-services</module>
     <module>meridel-core</module>
     <module>meridel-client</module>
     <module>meridel-checker</module>
     <module>meridel-server</module>
+    <module>meridel-mqtt</module>
     <module>meridel-command</module>
     <module>meridel-devcluster</module>
     <module>meridel-loadgen</module>
@@ -48,6 +52,21 @@
       </dependency>
       <dependency>
         <groupId>io.meridel</groupId>
+        <artifactId>meridel-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-services</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
         <artifactId>meridel-core</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -64,6 +83,11 @@
       <dependency>
         <groupId>io.meridel</groupId>
         <artifactId>meridel-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-mqtt</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

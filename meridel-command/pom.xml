@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
-      <artifactId>meridel-server</artifactId>
+      <artifactId>meridel-mqtt</artifactId>
     </dependency>
     <dependency>
       <groupId>io.meridel</groupId>

@@ -7,16 +7,23 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>meridel-core</artifactId>
-  <description>The deterministic protocol state machine and the log format</description>
+  <description>One deterministic node, assembled from the storage, the protocol and the services</description>
 
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
-      <artifactId>meridel-wire</artifactId>
+      <artifactId>meridel-services</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.meridel</groupId>
+      <artifactId>meridel-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

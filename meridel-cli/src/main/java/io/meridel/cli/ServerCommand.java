@@ -1,10 +1,12 @@
 package io.meridel.cli;
 
+import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
@@ -44,7 +46,8 @@ final class ServerCommand implements Callable<Integer> {
     System.setProperty("io.netty.recycler.maxCapacityPerThread", "0");
     LocalConfig config = LocalConfig.read(clusterFile, serverId);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));
-    MeridelServer server = MeridelServer.start(config, bootstrap, ServerCommand::halt);
+    MeridelServer server =
+        MeridelServer.start(config, bootstrap, List.of(new MqttAdapter()), ServerCommand::halt);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -53,7 +53,11 @@ class ArchitectureTest {
   private static final JavaClasses CORE_CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages("io.meridel.core");
+          .importPackages(
+              "io.meridel.storage",
+              "io.meridel.protocol",
+              "io.meridel.services",
+              "io.meridel.core");
 
   private static final ArchRule CORE_IS_DETERMINISTIC =
       noClasses()

@@ -1,9 +1,5 @@
 package io.meridel.server;
 
-import io.meridel.core.admin.Administration;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentedLog;
 import io.meridel.core.node.Node;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.server.admin.OperatorCommands;
@@ -19,8 +15,6 @@ import io.meridel.server.encode.PooledBatchEncoder;
 import io.meridel.server.http.HttpEndpoints;
 import io.meridel.server.http.HttpListener;
 import io.meridel.server.loop.NodeLoop;
-import io.meridel.server.mqtt.MqttServer;
-import io.meridel.server.mqtt.OriginPolicy;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.peer.PeerTransport;
 import io.meridel.server.security.Authenticator;
@@ -28,13 +22,16 @@ import io.meridel.server.security.CertificateReloader;
 import io.meridel.server.security.ReloadingAuthenticator;
 import io.meridel.server.security.SecurityDirectory;
 import io.meridel.server.security.Tls;
-import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.NativeConnection;
 import io.meridel.server.session.PlaintextRejecter;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.SocketLimiter;
 import io.meridel.server.status.StatusCollector;
+import io.meridel.services.admin.Administration;
+import io.meridel.storage.Log;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentedLog;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,12 +61,12 @@ public final class MeridelServer implements AutoCloseable {
   private final IoThreads peerIo;
 
   private final List<Channel> listeners = new ArrayList<>();
+  private final List<ClientAdapter.Endpoint> endpoints = new ArrayList<>();
 
   /** Closed newest first, after the node's thread and the I/O threads that use them. */
   private final Deque<Runnable> resourceClosers = new ArrayDeque<>();
 
   private @Nullable SessionServices sessions;
-  private @Nullable MqttServer mqtt;
 
   private MeridelServer(LocalConfig config, Consumer<Throwable> failureHandler) {
     this.config = config;
@@ -92,9 +89,12 @@ public final class MeridelServer implements AutoCloseable {
    * @param failureHandler gets a failure of the node or the disk, and must stop the process
    */
   public static MeridelServer start(
-      LocalConfig config, boolean bootstrap, Consumer<Throwable> failureHandler)
+      LocalConfig config,
+      boolean bootstrap,
+      List<ClientAdapter> adapters,
+      Consumer<Throwable> failureHandler)
       throws IOException {
-    return start(config, bootstrap, failureHandler, (log, _) -> log);
+    return start(config, bootstrap, adapters, failureHandler, (log, _) -> log);
   }
 
   /**
@@ -104,12 +104,13 @@ public final class MeridelServer implements AutoCloseable {
   public static MeridelServer start(
       LocalConfig config,
       boolean bootstrap,
+      List<ClientAdapter> adapters,
       Consumer<Throwable> failureHandler,
       BiFunction<Log, Executor, Log> logDecorator)
       throws IOException {
     MeridelServer server = new MeridelServer(config, failureHandler);
     try {
-      server.open(bootstrap, failureHandler, logDecorator);
+      server.open(bootstrap, adapters, failureHandler, logDecorator);
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -122,10 +123,8 @@ public final class MeridelServer implements AutoCloseable {
   public void close() {
     listeners.forEach(listener -> listener.close().awaitUninterruptibly());
     listeners.clear();
-    if (mqtt != null) {
-      mqtt.shutDown();
-      mqtt = null;
-    }
+    endpoints.forEach(ClientAdapter.Endpoint::shutDown);
+    endpoints.clear();
     // The node's thread posts to the I/O threads, which reject tasks once they are closed.
     loop.close();
     io.close();
@@ -137,6 +136,7 @@ public final class MeridelServer implements AutoCloseable {
 
   private void open(
       boolean bootstrap,
+      List<ClientAdapter> adapters,
       Consumer<Throwable> failureHandler,
       BiFunction<Log, Executor, Log> logDecorator)
       throws IOException {
@@ -203,7 +203,7 @@ public final class MeridelServer implements AutoCloseable {
     SegmentedLog log = openLog(disk, random);
     loop.setAppendedBytesCounter(log::getAppendedPosition);
     loop.setCommitTimer(disk::measureCommitMicros);
-    loop.executeControl(() -> MqttServer.initializeNode(loop.getNode()));
+    loop.executeControl(() -> adapters.forEach(adapter -> adapter.initializeNode(loop.getNode())));
     loop.start(
         (listener, nowMicros) -> {
           Node node =
@@ -235,26 +235,13 @@ public final class MeridelServer implements AutoCloseable {
           }
           NativeConnection.initializeChannel(channel, services);
         });
-    MqttServer mqttServer = new MqttServer(services);
-    mqtt = mqttServer;
-    Address mqttAddress = addresses.mqtt();
-    OriginPolicy originPolicy =
-        tls != null || mqttAddress == null
-            ? OriginPolicy.ANY
-            : OriginPolicy.createLocal(mqttAddress);
-    if (mqttAddress != null) {
-      listen(
-          io,
-          mqttAddress,
-          socketLimiter,
-          channel -> {
-            if (tls != null) {
-              channel
-                  .pipeline()
-                  .addLast(tls.createMqttAcceptorHandler(ClientChannel.MAX_UNSENT_BYTES));
-            }
-            mqttServer.initializeChannel(channel, originPolicy);
-          });
+    for (ClientAdapter adapter : adapters) {
+      ClientAdapter.Endpoint endpoint = adapter.open(services, addresses, tls);
+      endpoints.add(endpoint);
+      Address address = endpoint.getAddress();
+      if (address != null) {
+        listen(io, address, socketLimiter, endpoint::initializeChannel);
+      }
     }
     LOG.info(
         "{} of cluster {} listens on peer {}, client {}, MQTT {}, HTTP {}; TLS and authentication are {}",

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.journal.JournalRecord;
+import io.meridel.protocol.journal.JournalRecord;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;

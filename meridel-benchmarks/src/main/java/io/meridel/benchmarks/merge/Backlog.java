@@ -1,11 +1,11 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.core.journal.DeliveredBatch;
-import io.meridel.core.log.BatchLocation;
 import io.meridel.loadgen.load.LoadPlan;
 import io.meridel.loadgen.workload.PayloadReader;
 import io.meridel.loadgen.workload.Workload;
+import io.meridel.protocol.journal.DeliveredBatch;
 import io.meridel.server.net.NettyBuffer;
+import io.meridel.storage.BatchLocation;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;

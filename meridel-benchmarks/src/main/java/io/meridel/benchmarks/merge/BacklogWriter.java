@@ -1,14 +1,14 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.command.CommandException;
-import io.meridel.core.journal.DeliveredBatch;
-import io.meridel.core.journal.JournalPosition;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentedLog;
+import io.meridel.protocol.journal.DeliveredBatch;
+import io.meridel.protocol.journal.JournalPosition;
+import io.meridel.protocol.journal.JournalRecord;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.disk.FileDisk;
+import io.meridel.storage.Log;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;

@@ -1,9 +1,9 @@
 package io.meridel.benchmarks.merge;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.BatchReads;
-import io.meridel.core.log.Log;
-import io.meridel.core.stream.StreamRange;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.BatchReads;
+import io.meridel.storage.Log;
+import io.meridel.storage.StreamRange;
 import io.meridel.wire.Batch;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

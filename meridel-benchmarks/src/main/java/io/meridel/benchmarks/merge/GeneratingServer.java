@@ -1,6 +1,7 @@
 package io.meridel.benchmarks.merge;
 
 import io.meridel.command.StateFiles;
+import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.wire.Ids;
@@ -25,6 +26,7 @@ public final class GeneratingServer {
         MeridelServer.start(
             LocalConfig.read(configFile, id),
             false,
+            List.of(new MqttAdapter()),
             GeneratingServer::halt,
             (log, nodeThread) ->
                 new GeneratedLog(log, nodeThread, backlog, Ids.hashName(id)).createProxy())) {

@@ -9,7 +9,7 @@ import io.meridel.client.MeridelException;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
 import io.meridel.command.Polling;
-import io.meridel.core.admin.Operation;
+import io.meridel.services.admin.Operation;
 import io.meridel.wire.client.ErrorCode;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -2,11 +2,11 @@ package io.meridel.cli.admin;
 
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
-import io.meridel.core.log.LogInspector;
 import io.meridel.server.config.ByteSize;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.disk.DirectoryReader;
 import io.meridel.server.disk.FileDisk;
+import io.meridel.storage.LogInspector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

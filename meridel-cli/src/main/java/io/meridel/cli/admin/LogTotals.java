@@ -1,7 +1,7 @@
 package io.meridel.cli.admin;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.LogInspector;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.LogInspector;
 import io.meridel.wire.BatchHeader;
 import java.io.PrintWriter;
 

@@ -1,8 +1,8 @@
 package io.meridel.cli.admin;
 
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.SpillFiles;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.storage.SpillFiles;
 import io.meridel.wire.Ids;
 import java.io.PrintWriter;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.meridel.cli.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.roster.Roster;
-import io.meridel.core.stream.RangeSet;
-import io.meridel.core.stream.StreamRange;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.protocol.roster.Roster;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.RangeSet;
+import io.meridel.storage.StreamRange;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;

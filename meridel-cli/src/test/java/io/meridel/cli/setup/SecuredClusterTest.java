@@ -18,6 +18,7 @@ import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.PortReservations;
+import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.JsonFiles;
@@ -111,7 +112,9 @@ class SecuredClusterTest {
         .requireSuccess();
     addresses = ClusterConfig.read(clusterFile).getServers();
     for (String id : List.of("north-1", "north-2")) {
-      SERVERS.add(MeridelServer.start(LocalConfig.read(clusterFile, id), true, FAILURES::add));
+      SERVERS.add(
+          MeridelServer.start(
+              LocalConfig.read(clusterFile, id), true, List.of(new MqttAdapter()), FAILURES::add));
     }
     for (ServerConfig server : addresses.subList(0, 2)) {
       while (!new ObjectMapper()

@@ -1,9 +1,9 @@
 package io.meridel.core.checkpoint;
 
-import io.meridel.core.log.SpillFiles;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Timing;
-import io.meridel.core.stream.StreamTable;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.protocol.stream.StreamTable;
+import io.meridel.storage.SpillFiles;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.RepairFrame.BaselinePage;

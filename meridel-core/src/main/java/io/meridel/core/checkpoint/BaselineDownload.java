@@ -1,20 +1,20 @@
 package io.meridel.core.checkpoint;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 
-import io.meridel.core.Rule;
-import io.meridel.core.journal.Journal;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.link.Links;
-import io.meridel.core.link.Peer;
-import io.meridel.core.log.Log;
-import io.meridel.core.replication.Replicator;
-import io.meridel.core.replication.ReserveGate;
-import io.meridel.core.retention.Budget;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Timing;
-import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
+import io.meridel.protocol.Rule;
+import io.meridel.protocol.journal.Journal;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.replication.Replicator;
+import io.meridel.protocol.replication.ReserveGate;
+import io.meridel.protocol.retention.Budget;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.protocol.stream.StreamTable;
+import io.meridel.storage.Log;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;

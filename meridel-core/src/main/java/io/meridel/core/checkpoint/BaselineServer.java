@@ -1,8 +1,8 @@
 package io.meridel.core.checkpoint;
 
-import io.meridel.core.link.Links;
-import io.meridel.core.link.Peer;
-import io.meridel.core.log.Log;
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.storage.Log;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;

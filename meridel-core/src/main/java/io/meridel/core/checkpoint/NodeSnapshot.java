@@ -1,13 +1,13 @@
 package io.meridel.core.checkpoint;
 
-import io.meridel.core.admin.Administration;
-import io.meridel.core.journal.JoinPosition;
-import io.meridel.core.journal.JournalPosition;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.retention.Custody;
-import io.meridel.core.stream.MessageCounts;
-import io.meridel.core.stream.StreamRange;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.journal.JoinPosition;
+import io.meridel.protocol.journal.JournalPosition;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.protocol.retention.Custody;
+import io.meridel.protocol.stream.MessageCounts;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.services.admin.Administration;
+import io.meridel.storage.StreamRange;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.SharedBuffer;

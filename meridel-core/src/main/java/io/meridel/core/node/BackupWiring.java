@@ -1,7 +1,7 @@
 package io.meridel.core.node;
 
-import io.meridel.core.admin.Drain;
 import io.meridel.core.checkpoint.Baselines;
+import io.meridel.services.admin.Drain;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package io.meridel.core.node;
 
-import io.meridel.core.delivery.ComponentBarrier;
-import io.meridel.core.link.Links;
-import io.meridel.core.membership.ProgressExchange;
-import io.meridel.core.membership.Readiness;
+import io.meridel.protocol.delivery.ComponentBarrier;
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.membership.ProgressExchange;
+import io.meridel.protocol.membership.Readiness;
 import io.meridel.wire.Frontier;
 
 /** Tells the barrier what the connected servers have. */

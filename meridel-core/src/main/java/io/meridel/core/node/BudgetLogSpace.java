@@ -1,9 +1,9 @@
 package io.meridel.core.node;
 
-import io.meridel.core.durable.LogSpace;
-import io.meridel.core.retention.Budget;
-import io.meridel.core.retention.BudgetAdjuster;
-import io.meridel.core.retention.SegmentTable;
+import io.meridel.protocol.retention.Budget;
+import io.meridel.protocol.retention.BudgetAdjuster;
+import io.meridel.protocol.retention.SegmentTable;
+import io.meridel.services.durable.LogSpace;
 
 /** Answers the questions of durable subscriptions from the log's byte counters. */
 record BudgetLogSpace(Budget budget, BudgetAdjuster adjuster, SegmentTable segments)

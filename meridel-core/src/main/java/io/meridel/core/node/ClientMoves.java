@@ -1,7 +1,7 @@
 package io.meridel.core.node;
 
-import io.meridel.core.membership.ClientPlacement;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.membership.ClientPlacement;
+import io.meridel.protocol.stream.StreamState;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.RefusalReason;

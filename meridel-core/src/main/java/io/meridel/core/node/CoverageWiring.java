@@ -1,8 +1,8 @@
 package io.meridel.core.node;
 
-import io.meridel.core.custody.DiskContents;
-import io.meridel.core.link.Peer;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.custody.DiskContents;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.stream.StreamState;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.CustodyFrame;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.meridel.core.node;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Publisher;
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.Administration;
-import io.meridel.core.group.Groups;
-import io.meridel.core.retained.RetainedSource;
-import io.meridel.core.session.SessionStore;
-import io.meridel.core.subscription.CursorLeases;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.Publisher;
+import io.meridel.protocol.Subscription;
+import io.meridel.protocol.subscription.CursorLeases;
+import io.meridel.services.admin.Administration;
+import io.meridel.services.group.Groups;
+import io.meridel.services.retained.RetainedSource;
+import io.meridel.services.session.SessionStore;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
@@ -133,7 +133,7 @@ public interface Node {
    * server's view, sorted, at first and after each change. Running the result leaves the group.
    *
    * @param user whose quota the membership counts against
-   * @throws io.meridel.core.group.JoinRefusedException if a limit forbids it
+   * @throws io.meridel.services.group.JoinRefusedException if a limit forbids it
    */
   Runnable joinGroup(
       String group, String name, String user, Consumer<List<Groups.Member>> listener);

@@ -1,14 +1,14 @@
 package io.meridel.core.node;
 
-import io.meridel.core.delivery.Deliverer;
-import io.meridel.core.journal.Journal;
-import io.meridel.core.membership.InitialCatchUp;
-import io.meridel.core.membership.Readiness;
-import io.meridel.core.query.FrontierQueries;
-import io.meridel.core.replication.ReserveGate;
-import io.meridel.core.sequencing.Admission;
-import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
+import io.meridel.protocol.delivery.Deliverer;
+import io.meridel.protocol.journal.Journal;
+import io.meridel.protocol.membership.InitialCatchUp;
+import io.meridel.protocol.membership.Readiness;
+import io.meridel.protocol.query.FrontierQueries;
+import io.meridel.protocol.replication.ReserveGate;
+import io.meridel.protocol.sequencing.Admission;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.protocol.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import java.util.function.LongPredicate;
 

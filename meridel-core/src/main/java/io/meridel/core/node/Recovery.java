@@ -1,13 +1,13 @@
 package io.meridel.core.node;
 
-import io.meridel.core.Rule;
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.journal.DeliveredBatch;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.Log;
-import io.meridel.core.stream.RangeSet;
-import io.meridel.core.stream.StreamRange;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.Rule;
+import io.meridel.protocol.journal.DeliveredBatch;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.storage.Log;
+import io.meridel.storage.RangeSet;
+import io.meridel.storage.StreamRange;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import java.util.List;

@@ -1,31 +1,31 @@
 package io.meridel.core.node;
 
-import io.meridel.core.Rule;
 import io.meridel.core.checkpoint.BaselineAdoption;
 import io.meridel.core.checkpoint.BaselineDownload;
 import io.meridel.core.checkpoint.BaselineServer;
 import io.meridel.core.checkpoint.Baselines;
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.custody.CoverageAudit;
-import io.meridel.core.custody.CustodyAudit;
-import io.meridel.core.custody.DiskContents;
-import io.meridel.core.durable.BacklogFlush;
-import io.meridel.core.durable.DurablePins;
-import io.meridel.core.durable.LogSpace;
-import io.meridel.core.durable.SessionPins;
-import io.meridel.core.repair.DamageRepair;
-import io.meridel.core.repair.RangeFetcher;
-import io.meridel.core.repair.RangeServer;
-import io.meridel.core.retention.BudgetAdjuster;
-import io.meridel.core.retention.CustodyConfirmation;
-import io.meridel.core.retention.CustodyTransfer;
-import io.meridel.core.retention.HistoryFloor;
-import io.meridel.core.retention.HistoryTrimmer;
-import io.meridel.core.retention.ReaderPin;
-import io.meridel.core.retention.Reclaimer;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.subscription.CursorLeases;
-import io.meridel.core.subscription.CursorLocator;
+import io.meridel.protocol.Rule;
+import io.meridel.protocol.custody.CoverageAudit;
+import io.meridel.protocol.custody.CustodyAudit;
+import io.meridel.protocol.custody.DiskContents;
+import io.meridel.protocol.repair.DamageRepair;
+import io.meridel.protocol.repair.RangeFetcher;
+import io.meridel.protocol.repair.RangeServer;
+import io.meridel.protocol.retention.BudgetAdjuster;
+import io.meridel.protocol.retention.CustodyConfirmation;
+import io.meridel.protocol.retention.CustodyTransfer;
+import io.meridel.protocol.retention.HistoryFloor;
+import io.meridel.protocol.retention.HistoryTrimmer;
+import io.meridel.protocol.retention.ReaderPin;
+import io.meridel.protocol.retention.Reclaimer;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.subscription.CursorLeases;
+import io.meridel.protocol.subscription.CursorLocator;
+import io.meridel.services.durable.BacklogFlush;
+import io.meridel.services.durable.DurablePins;
+import io.meridel.services.durable.LogSpace;
+import io.meridel.services.durable.SessionPins;
 
 /** The parts that bound the log and repair it, with their state in checkpoints. */
 public final class RetentionAssembly {

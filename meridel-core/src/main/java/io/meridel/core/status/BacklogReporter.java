@@ -1,19 +1,19 @@
 package io.meridel.core.status;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.delivery.Deliverer;
-import io.meridel.core.delivery.DeliveryRule;
-import io.meridel.core.link.Peer;
-import io.meridel.core.membership.ProgressExchange;
-import io.meridel.core.replication.Replicator;
-import io.meridel.core.roster.Roster;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Timing;
-import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
-import io.meridel.core.view.CurrentView;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.delivery.Deliverer;
+import io.meridel.protocol.delivery.DeliveryRule;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.membership.ProgressExchange;
+import io.meridel.protocol.replication.Replicator;
+import io.meridel.protocol.roster.Roster;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.protocol.stream.StreamTable;
+import io.meridel.protocol.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.DeliveryReport;

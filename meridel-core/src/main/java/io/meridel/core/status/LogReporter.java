@@ -1,16 +1,16 @@
 package io.meridel.core.status;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.custody.CustodyAudit;
-import io.meridel.core.durable.DurablePins;
-import io.meridel.core.log.Log;
-import io.meridel.core.repair.DamageRepair;
-import io.meridel.core.retention.Budget;
-import io.meridel.core.retention.BudgetAdjuster;
-import io.meridel.core.retention.FillForecast;
-import io.meridel.core.retention.HistoryFloor;
-import io.meridel.core.retention.SpaceLedger;
-import io.meridel.core.subscription.CursorLeases;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.custody.CustodyAudit;
+import io.meridel.protocol.repair.DamageRepair;
+import io.meridel.protocol.retention.Budget;
+import io.meridel.protocol.retention.BudgetAdjuster;
+import io.meridel.protocol.retention.FillForecast;
+import io.meridel.protocol.retention.HistoryFloor;
+import io.meridel.protocol.retention.SpaceLedger;
+import io.meridel.protocol.subscription.CursorLeases;
+import io.meridel.services.durable.DurablePins;
+import io.meridel.storage.Log;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;
 import java.util.List;

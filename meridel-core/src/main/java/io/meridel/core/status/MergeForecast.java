@@ -1,16 +1,16 @@
 package io.meridel.core.status;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 
-import io.meridel.core.backlog.LinkLimits;
-import io.meridel.core.journal.Journal;
-import io.meridel.core.link.Links;
-import io.meridel.core.link.Peer;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.runtime.Timing;
-import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
-import io.meridel.core.view.CurrentView;
+import io.meridel.protocol.backlog.LinkLimits;
+import io.meridel.protocol.journal.Journal;
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.protocol.stream.StreamTable;
+import io.meridel.protocol.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.DeliveryReport;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.meridel.core.status;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.link.Links;
-import io.meridel.core.link.Peer;
-import io.meridel.core.runtime.Context;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.runtime.Context;
 import io.meridel.wire.peer.StatusReport;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.meridel.core.status;
 
-import io.meridel.core.delivery.BacklogWaits;
-import io.meridel.core.replication.Replicator;
-import io.meridel.core.stream.StreamState;
-import io.meridel.core.stream.StreamTable;
+import io.meridel.protocol.delivery.BacklogWaits;
+import io.meridel.protocol.replication.Replicator;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.protocol.stream.StreamTable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.meridel.server.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.core.admin.Administration;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.services.admin.Administration;
 import io.meridel.wire.Ids;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

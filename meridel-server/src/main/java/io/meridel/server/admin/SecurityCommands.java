@@ -3,7 +3,6 @@ package io.meridel.server.admin;
 import static io.meridel.server.admin.AdminRequests.readText;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.core.admin.ConfigChange;
 import io.meridel.core.node.Node;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.loop.NodeLoop;
@@ -15,6 +14,7 @@ import io.meridel.server.security.Sha256;
 import io.meridel.server.security.UsersFile;
 import io.meridel.server.security.UsersFile.User;
 import io.meridel.server.session.AdminCommands;
+import io.meridel.services.admin.ConfigChange;
 import io.meridel.wire.ControlRecord.ConfigEntry;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.meridel.server.admin;
 
-import io.meridel.core.admin.Administration;
-import io.meridel.core.roster.Roster;
+import io.meridel.protocol.roster.Roster;
 import io.meridel.server.config.AddedServersFile;
 import io.meridel.server.config.JsonFiles;
 import io.meridel.server.config.LocalConfig;
+import io.meridel.services.admin.Administration;
 import io.meridel.wire.ServerInfo;
 import java.util.Map;
 import java.util.TreeMap;

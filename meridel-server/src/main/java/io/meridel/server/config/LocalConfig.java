@@ -1,6 +1,6 @@
 package io.meridel.server.config;
 
-import io.meridel.core.NodeConfig;
+import io.meridel.protocol.NodeConfig;
 import io.meridel.wire.ServerInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.meridel.server.config;
 
-import io.meridel.core.NodeConfig;
+import io.meridel.protocol.NodeConfig;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Disk;
-import io.meridel.core.runtime.Timing;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.storage.Disk;
 import java.util.EnumMap;
 import java.util.Map;
 

@@ -1,7 +1,7 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.DiskException;
-import io.meridel.core.log.DiskReader;
+import io.meridel.storage.DiskException;
+import io.meridel.storage.DiskReader;
 import io.meridel.wire.SharedBuffer;
 import java.io.File;
 import java.nio.file.Path;

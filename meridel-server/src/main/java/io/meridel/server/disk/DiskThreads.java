@@ -1,6 +1,6 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Disk;
+import io.meridel.storage.Disk;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.DiskException;
-import io.meridel.core.log.DiskReader;
+import io.meridel.storage.Disk;
+import io.meridel.storage.DiskException;
+import io.meridel.storage.DiskReader;
 import io.meridel.wire.SharedBuffer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,6 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.DiskException;
+import io.meridel.storage.DiskException;
 import java.io.IOException;
 import java.nio.file.Path;
 

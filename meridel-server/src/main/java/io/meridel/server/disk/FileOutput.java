@@ -1,7 +1,7 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.DiskFullException;
+import io.meridel.storage.Disk;
+import io.meridel.storage.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,7 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.DiskReader;
 import io.meridel.server.net.NettyBuffer;
+import io.meridel.storage.DiskReader;
 import io.meridel.wire.SharedBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;

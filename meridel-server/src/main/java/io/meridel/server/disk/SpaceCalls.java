@@ -1,6 +1,6 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.DiskFullException;
+import io.meridel.storage.DiskFullException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;

@@ -1,7 +1,7 @@
 package io.meridel.server.encode;
 
 import com.github.luben.zstd.util.Native;
-import io.meridel.core.BatchEncoder;
+import io.meridel.protocol.BatchEncoder;
 import io.meridel.server.config.Settings;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;

@@ -1,7 +1,7 @@
 package io.meridel.server.http;
 
-import io.meridel.core.NodeStatus;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.NodeStatus;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.status.PrometheusMetrics;
 import io.meridel.server.status.StatusCollector;

@@ -1,8 +1,8 @@
 package io.meridel.server.loop;
 
-import io.meridel.core.NodeListener;
-import io.meridel.core.link.Links;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.link.Links;
 import io.meridel.server.config.LocalConfig;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;

@@ -1,6 +1,6 @@
 package io.meridel.server.peer;
 
-import io.meridel.core.Network;
+import io.meridel.protocol.Network;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameEncoder;

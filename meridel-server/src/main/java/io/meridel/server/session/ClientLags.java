@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.subscription.LagQuantile;
+import io.meridel.protocol.Subscription;
+import io.meridel.protocol.subscription.LagQuantile;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

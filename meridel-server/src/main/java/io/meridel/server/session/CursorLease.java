@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
 import io.meridel.core.node.Node;
-import io.meridel.core.subscription.CursorLeases;
+import io.meridel.protocol.subscription.CursorLeases;
 import io.meridel.wire.Frontier;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;

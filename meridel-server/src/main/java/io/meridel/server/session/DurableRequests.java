@@ -1,11 +1,11 @@
 package io.meridel.server.session;
 
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.core.admin.DurableSubscriptions.Attachment;
-import io.meridel.core.admin.DurableSubscriptions.Target;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.DurableSubscriptions;
+import io.meridel.services.admin.DurableSubscriptions.Attachment;
+import io.meridel.services.admin.DurableSubscriptions.Target;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import java.util.HashMap;

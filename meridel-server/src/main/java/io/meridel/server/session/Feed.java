@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.SubjectFilter;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.meridel.server.session;
 
-import io.meridel.core.group.Groups;
-import io.meridel.core.group.JoinRefusedException;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.services.group.Groups;
+import io.meridel.services.group.JoinRefusedException;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;

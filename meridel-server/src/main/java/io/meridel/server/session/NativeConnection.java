@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Publisher;
 import io.meridel.core.node.FrontierAnswers;
+import io.meridel.protocol.Publisher;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.FrameDecoder;
 import io.meridel.server.net.NettyBuffer;

@@ -1,10 +1,10 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.protocol.Subscription;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.DurableSubscriptions;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;

@@ -1,6 +1,6 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;

@@ -1,9 +1,9 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeListener;
 import io.meridel.core.node.Node;
-import io.meridel.core.retained.RetainedSnapshot;
+import io.meridel.protocol.NodeListener;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.services.retained.RetainedSnapshot;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;

@@ -1,6 +1,6 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Publisher;
+import io.meridel.protocol.Publisher;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.CausalOrder;

@@ -1,6 +1,6 @@
 package io.meridel.server.session;
 
-import io.meridel.core.subscription.FilterTrie;
+import io.meridel.protocol.subscription.FilterTrie;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.message.SubjectFilter;

@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.retained.RetainedSource;
-import io.meridel.core.retained.RetainedState;
+import io.meridel.services.retained.RetainedSource;
+import io.meridel.services.retained.RetainedState;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;

@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.retained.RetainedSnapshot;
-import io.meridel.core.retained.StateScan;
+import io.meridel.services.retained.RetainedSnapshot;
+import io.meridel.services.retained.StateScan;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.RetainedMessage;

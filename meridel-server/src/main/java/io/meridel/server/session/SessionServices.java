@@ -1,10 +1,10 @@
 package io.meridel.server.session;
 
 import io.meridel.core.node.Node;
-import io.meridel.core.retained.RetainedSnapshot;
-import io.meridel.core.retained.RetainedState;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.security.Authenticator;
+import io.meridel.services.retained.RetainedSnapshot;
+import io.meridel.services.retained.RetainedState;
 import io.meridel.wire.Frontier;
 import java.util.Comparator;
 import java.util.List;

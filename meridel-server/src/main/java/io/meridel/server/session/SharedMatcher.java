@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.subscription.FilterTrie;
+import io.meridel.protocol.Subscription;
+import io.meridel.protocol.subscription.FilterTrie;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;

@@ -1,6 +1,6 @@
 package io.meridel.server.session;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.message.SubjectLevels;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;

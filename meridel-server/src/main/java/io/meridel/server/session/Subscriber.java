@@ -1,9 +1,9 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Subscription;
-import io.meridel.core.durable.SessionPins;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.Subscription;
 import io.meridel.server.security.Permissions;
+import io.meridel.services.durable.SessionPins;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;

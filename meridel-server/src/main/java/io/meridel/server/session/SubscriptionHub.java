@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeListener;
-import io.meridel.core.Subscription;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.Subscription;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.wire.Frontier;
 import java.util.ArrayDeque;

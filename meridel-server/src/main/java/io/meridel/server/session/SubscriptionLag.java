@@ -1,7 +1,7 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Subscription;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.message.SubjectFilter;

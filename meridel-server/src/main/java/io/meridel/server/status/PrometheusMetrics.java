@@ -1,8 +1,8 @@
 package io.meridel.server.status;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.NodeStatus.HeldStatus;
-import io.meridel.core.NodeStatus.SiteStatus;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.NodeStatus.HeldStatus;
+import io.meridel.protocol.NodeStatus.SiteStatus;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.SubscriptionLag;
 import io.meridel.server.status.ServerStatus.LinkTraffic;

@@ -1,7 +1,7 @@
 package io.meridel.server.status;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.SubscriptionLag;
 import java.util.List;

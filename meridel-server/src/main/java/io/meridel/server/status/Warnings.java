@@ -1,9 +1,9 @@
 package io.meridel.server.status;
 
-import static io.meridel.core.NodeStatus.LatencyStatus.LIMIT_MILLIS;
+import static io.meridel.protocol.NodeStatus.LatencyStatus.LIMIT_MILLIS;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.NodeStatus.SiteStatus;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.NodeStatus.SiteStatus;
 import io.meridel.server.session.SubscriptionLag;
 import io.meridel.server.status.ServerStatus.Warning;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.meridel.server.disk;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.SegmentInfo;
+import io.meridel.storage.Log;
+import io.meridel.storage.SegmentInfo;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Batches;
 import java.lang.management.ManagementFactory;

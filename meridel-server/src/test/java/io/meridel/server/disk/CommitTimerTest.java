@@ -1,9 +1,9 @@
 package io.meridel.server.disk;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.Disk;
+import io.meridel.storage.Disk;
 import org.junit.jupiter.api.Test;
 
 class CommitTimerTest {

@@ -1,8 +1,8 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Log;
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentedLog;
+import io.meridel.storage.Log;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;

@@ -1,7 +1,7 @@
 package io.meridel.server.disk;
 
-import io.meridel.core.log.Log;
-import io.meridel.core.log.LogConfig;
+import io.meridel.storage.Log;
+import io.meridel.storage.LogConfig;
 import io.meridel.wire.ProducerId;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -2,8 +2,8 @@ package io.meridel.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Network;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.Network;
 import io.meridel.server.config.Address;
 import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.security.CertificateAuthority;

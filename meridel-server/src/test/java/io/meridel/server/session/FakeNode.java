@@ -1,14 +1,14 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeListener;
-import io.meridel.core.Publisher;
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.group.Groups;
 import io.meridel.core.node.Node;
-import io.meridel.core.retained.FakeRetainedSource;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.Publisher;
+import io.meridel.protocol.Subscription;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.NettyBuffer;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.group.Groups;
+import io.meridel.services.retained.FakeRetainedSource;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.CausalOrder;

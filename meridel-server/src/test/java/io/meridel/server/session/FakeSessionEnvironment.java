@@ -1,11 +1,11 @@
 package io.meridel.server.session;
 
-import io.meridel.core.NodeConfig;
-import io.meridel.core.NodeListener;
-import io.meridel.core.roster.Roster;
-import io.meridel.core.runtime.Context;
-import io.meridel.core.session.ClientSessions;
-import io.meridel.core.session.SessionEnvironment;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.roster.Roster;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.services.session.ClientSessions;
+import io.meridel.services.session.SessionEnvironment;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;

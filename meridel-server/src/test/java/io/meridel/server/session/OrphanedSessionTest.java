@@ -1,12 +1,12 @@
 package io.meridel.server.session;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.session.SessionContent;
-import io.meridel.core.session.SessionKey;
-import io.meridel.core.session.SessionLease;
-import io.meridel.core.session.SessionStatus;
+import io.meridel.services.session.SessionContent;
+import io.meridel.services.session.SessionKey;
+import io.meridel.services.session.SessionLease;
+import io.meridel.services.session.SessionStatus;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.meridel.server.session;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.meridel.core.retained.FakeRetainedSource;
+import io.meridel.services.retained.FakeRetainedSource;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.Header;

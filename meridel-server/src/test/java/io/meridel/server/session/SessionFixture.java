@@ -3,8 +3,6 @@ package io.meridel.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.server.loop.NodeLoop;
-import io.meridel.server.mqtt.MqttServer;
-import io.meridel.server.mqtt.OriginPolicy;
 import io.meridel.server.net.IoThreads;
 import io.meridel.server.security.Permissions;
 import io.meridel.wire.Frontier;
@@ -16,7 +14,6 @@ import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,10 +36,10 @@ import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
- * Both client listeners on loopback, over a {@link FakeNode}. After each test it checks that the
+ * The native listener on loopback, over a {@link FakeNode}. After each test it checks that the
  * node's thread survived and that closing the clients returned every resource.
  */
-public final class SessionFixture implements BeforeEachCallback, AfterEachCallback {
+public class SessionFixture implements BeforeEachCallback, AfterEachCallback {
   public static final long CLUSTER_ID = 42;
   public static final int MAX_CONNECTIONS = 64;
   public static final int MAX_PAYLOAD_BYTES = 64 << 10;
@@ -60,8 +57,6 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
   private FakeNode node;
   private SessionServices services;
   private Channel nativeListener;
-  private MqttServer mqtt;
-  private Channel mqttListener;
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
@@ -87,12 +82,8 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
           node = new FakeNode(loop, listener);
           return node.createProxy();
         });
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    nativeListener =
-        io.listen(address, channel -> NativeConnection.initializeChannel(channel, services));
+    nativeListener = listen(channel -> NativeConnection.initializeChannel(channel, services));
     nativeListener.pipeline().addFirst(new SocketLimiter(config.computeMaxSockets()));
-    mqtt = new MqttServer(services);
-    mqttListener = io.listen(address, channel -> mqtt.initializeChannel(channel, OriginPolicy.ANY));
   }
 
   @Override
@@ -106,7 +97,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
       waitUntil(
           "all quotas are free",
           () -> getUsage().equals(new SessionServices.Usage(0, 0, 0, 0, 0, 0, 0, 0)));
-      waitUntil("no MQTT bytes are charged", () -> mqtt.getUnsentBytes() == 0);
+      awaitAdapterResources();
       waitUntil(
           "all core subscriptions are closed",
           () -> queryNode(fake -> fake.subscriptionCount) == 0);
@@ -126,17 +117,11 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
     return connect(nativeListener);
   }
 
-  public Socket connectMqtt() throws IOException {
-    return connect(mqttListener);
-  }
+  /** Waits until an adapter under test has returned its own resources. */
+  protected void awaitAdapterResources() {}
 
-  public String getMqttUri() {
-    return "tcp://"
-        + NetUtil.toSocketAddressString((InetSocketAddress) mqttListener.localAddress());
-  }
-
-  public long getUnsentMqttBytes() {
-    return mqtt.getUnsentBytes();
+  protected Channel listen(Consumer<Channel> initializer) throws IOException {
+    return io.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), initializer);
   }
 
   public SessionServices getServices() {
@@ -202,7 +187,7 @@ public final class SessionFixture implements BeforeEachCallback, AfterEachCallba
         : mutated;
   }
 
-  private Socket connect(Channel listener) throws IOException {
+  protected Socket connect(Channel listener) throws IOException {
     Socket socket = new Socket();
     sockets.add(socket);
     socket.connect(listener.localAddress());

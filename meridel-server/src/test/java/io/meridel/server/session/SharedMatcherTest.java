@@ -2,7 +2,7 @@ package io.meridel.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;

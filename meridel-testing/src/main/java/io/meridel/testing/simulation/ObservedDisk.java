@@ -1,8 +1,8 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.server.disk.CommitTimer;
+import io.meridel.storage.Disk;
+import io.meridel.storage.simulated.SimulatedDisk;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;

@@ -5,10 +5,10 @@ import static io.meridel.testing.simulation.Environment.FAIL;
 
 import io.meridel.checker.Promise;
 import io.meridel.checker.Violation;
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Publisher;
-import io.meridel.core.Subscription;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.Publisher;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;

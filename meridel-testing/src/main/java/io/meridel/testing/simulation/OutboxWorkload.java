@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.client.protocol.OutboxEntry;
-import io.meridel.core.Publisher;
+import io.meridel.protocol.Publisher;
 import io.meridel.testing.simulation.OutboxOracle.Message;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.RetainedMessage;

@@ -2,8 +2,8 @@ package io.meridel.testing.simulation;
 
 import io.meridel.client.protocol.ProducerState;
 import io.meridel.client.protocol.RunBlock;
-import io.meridel.core.Publisher;
 import io.meridel.core.node.FrontierAnswers;
+import io.meridel.protocol.Publisher;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;

@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.Publisher;
+import io.meridel.protocol.Publisher;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.admin.Administration;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.services.admin.Administration;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;

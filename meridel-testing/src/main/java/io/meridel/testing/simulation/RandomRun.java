@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.Rule;
+import io.meridel.protocol.Rule;
 import io.meridel.wire.message.Compression;
 import java.util.Locale;
 import java.util.Set;

@@ -3,8 +3,8 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.Publisher;
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Publisher;
+import io.meridel.protocol.Subscription;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

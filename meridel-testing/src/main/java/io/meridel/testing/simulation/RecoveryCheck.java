@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,8 @@ import static io.meridel.testing.simulation.Environment.require;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.retained.RetainedSnapshot;
-import io.meridel.core.retained.StateScan;
+import io.meridel.services.retained.RetainedSnapshot;
+import io.meridel.services.retained.StateScan;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.RetainedMessage;

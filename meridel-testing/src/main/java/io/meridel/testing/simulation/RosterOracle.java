@@ -1,10 +1,10 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.journal.DeliveredBatch;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.Log;
-import io.meridel.core.stream.RangeSet;
-import io.meridel.core.stream.StreamRange;
+import io.meridel.protocol.journal.DeliveredBatch;
+import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.storage.Log;
+import io.meridel.storage.RangeSet;
+import io.meridel.storage.StreamRange;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.NodeConfig;
-import io.meridel.core.NodeListener;
-import io.meridel.core.journal.JournalRecord;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentedLog;
 import io.meridel.core.node.Node;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.journal.JournalRecord;
 import io.meridel.server.loop.TaskScheduler;
+import io.meridel.storage.Log;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;

@@ -3,8 +3,8 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.NodeConfig;
-import io.meridel.core.Rule;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.protocol.Rule;
 import io.meridel.wire.message.Compression;
 import java.lang.reflect.Field;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Rule;
+import io.meridel.protocol.Rule;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.HashSet;

@@ -3,11 +3,11 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.Administration;
-import io.meridel.core.admin.LossDeclaration;
-import io.meridel.core.admin.Operation;
-import io.meridel.core.admin.RosterChange;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.LossDeclaration;
+import io.meridel.services.admin.Operation;
+import io.meridel.services.admin.RosterChange;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;

@@ -4,11 +4,11 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.checker.Promise;
 import io.meridel.checker.Violation;
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.core.log.Log;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.Subscription;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.DurableSubscriptions;
+import io.meridel.storage.Log;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;

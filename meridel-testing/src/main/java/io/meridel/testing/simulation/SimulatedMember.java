@@ -1,7 +1,7 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.group.Groups;
-import io.meridel.core.group.JoinRefusedException;
+import io.meridel.services.group.Groups;
+import io.meridel.services.group.JoinRefusedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

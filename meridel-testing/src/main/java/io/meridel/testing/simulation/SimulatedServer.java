@@ -1,10 +1,10 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.DiskException;
-import io.meridel.core.log.simulated.SimulatedDisk;
 import io.meridel.core.node.Node;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.DiskException;
+import io.meridel.storage.simulated.SimulatedDisk;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.nio.charset.StandardCharsets;

@@ -6,7 +6,7 @@ import io.meridel.checker.Promise;
 import io.meridel.checker.Stamp;
 import io.meridel.checker.SubscriberHistory;
 import io.meridel.checker.Violation;
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;

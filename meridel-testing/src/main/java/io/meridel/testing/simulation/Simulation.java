@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.ServerInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

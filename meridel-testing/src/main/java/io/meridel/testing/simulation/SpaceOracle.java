@@ -2,13 +2,13 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.Environment.require;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.Log;
-import io.meridel.core.log.SegmentInfo;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.core.retention.KeepRule.Need;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.retention.KeepRule.Need;
+import io.meridel.protocol.stream.StreamState;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.Log;
+import io.meridel.storage.SegmentInfo;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.meridel.testing.simulation;
 
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.Network;
+import io.meridel.protocol.Network;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;

@@ -2,9 +2,9 @@ package io.meridel.testing.absence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentInfo;
-import io.meridel.core.retention.KeepRule.Need;
+import io.meridel.protocol.retention.KeepRule.Need;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentInfo;
 import io.meridel.wire.Batch;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

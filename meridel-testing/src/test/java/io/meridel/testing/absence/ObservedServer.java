@@ -1,14 +1,14 @@
 package io.meridel.testing.absence;
 
-import io.meridel.core.Network;
-import io.meridel.core.NodeConfig;
-import io.meridel.core.NodeListener;
-import io.meridel.core.log.LogConfig;
-import io.meridel.core.log.SegmentedLog;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.Network;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.protocol.NodeListener;
+import io.meridel.protocol.stream.StreamState;
 import io.meridel.server.disk.FileDisk;
+import io.meridel.storage.LogConfig;
+import io.meridel.storage.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Batches;

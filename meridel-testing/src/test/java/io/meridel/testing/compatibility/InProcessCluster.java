@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.client.ClientOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.devcluster.PortReservations;
+import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
 import io.meridel.server.config.SecurityConfig;
@@ -44,7 +45,9 @@ final class InProcessCluster implements AutoCloseable {
             Map.of("logBudget", "64MiB", "cores", 1),
             sites);
     for (String id : configsByServer.keySet()) {
-      servers.add(MeridelServer.start(config.select(id, directory), false, failures::add));
+      servers.add(
+          MeridelServer.start(
+              config.select(id, directory), false, List.of(new MqttAdapter()), failures::add));
     }
   }
 

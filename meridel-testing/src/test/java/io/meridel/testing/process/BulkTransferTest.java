@@ -3,12 +3,12 @@ package io.meridel.testing.process;
 import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.LogInspector;
 import io.meridel.devcluster.ClusterSpec;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.server.disk.DirectoryReader;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.LogInspector;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import java.io.IOException;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.Polling;
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.LogInspector;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.disk.DirectoryReader;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.LogInspector;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;

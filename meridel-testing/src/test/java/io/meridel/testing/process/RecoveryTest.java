@@ -4,9 +4,9 @@ import static io.meridel.testing.process.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.meridel.core.log.LogInspector;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.server.disk.DirectoryReader;
+import io.meridel.storage.LogInspector;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

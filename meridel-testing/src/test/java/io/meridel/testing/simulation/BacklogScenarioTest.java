@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Rule;
+import io.meridel.protocol.Rule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

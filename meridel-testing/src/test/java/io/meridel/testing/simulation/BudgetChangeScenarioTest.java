@@ -3,10 +3,10 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeConfig;
-import io.meridel.core.admin.Administration;
-import io.meridel.core.admin.BudgetSetting;
-import io.meridel.core.admin.ConfigChange;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.BudgetSetting;
+import io.meridel.services.admin.ConfigChange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;

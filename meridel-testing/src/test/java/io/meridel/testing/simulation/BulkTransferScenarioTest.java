@@ -4,9 +4,9 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.LogInspector;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.Disk;
+import io.meridel.storage.LogInspector;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
 import java.util.ArrayList;

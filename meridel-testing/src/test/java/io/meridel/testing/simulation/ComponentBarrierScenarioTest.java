@@ -1,6 +1,6 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.Frontier;

@@ -1,9 +1,9 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.admin.Administration;
+import io.meridel.services.admin.Administration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

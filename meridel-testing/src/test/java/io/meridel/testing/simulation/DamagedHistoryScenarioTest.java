@@ -3,9 +3,9 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.Log;
+import io.meridel.protocol.Subscription;
+import io.meridel.storage.Disk;
+import io.meridel.storage.Log;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.checker.Promise;
-import io.meridel.core.Rule;
+import io.meridel.protocol.Rule;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.EnumSet;

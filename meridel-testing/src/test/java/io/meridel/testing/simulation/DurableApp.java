@@ -4,9 +4,9 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.protocol.Subscription;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.DurableSubscriptions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;

@@ -1,14 +1,14 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static io.meridel.testing.simulation.SimulatedDurable.CALLER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.AdminException;
-import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.core.durable.Tombstones;
+import io.meridel.protocol.Subscription;
+import io.meridel.services.admin.AdminException;
+import io.meridel.services.admin.DurableSubscriptions;
+import io.meridel.services.durable.Tombstones;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;

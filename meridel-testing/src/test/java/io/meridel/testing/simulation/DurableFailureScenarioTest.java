@@ -1,14 +1,14 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
 import static io.meridel.testing.simulation.DurableApp.listIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.meridel.core.admin.Administration;
-import io.meridel.core.admin.Operation;
+import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.Operation;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.DurableCopy;

@@ -4,8 +4,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.DurableSubscriptions;
+import io.meridel.protocol.Subscription;
+import io.meridel.services.admin.DurableSubscriptions;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
 import java.util.List;

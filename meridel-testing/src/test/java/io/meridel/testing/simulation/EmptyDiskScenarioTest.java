@@ -3,9 +3,9 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeConfig;
-import io.meridel.core.NodeStatus;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.NodeConfig;
+import io.meridel.protocol.NodeStatus;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;

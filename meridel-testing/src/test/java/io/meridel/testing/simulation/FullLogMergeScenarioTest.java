@@ -5,7 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Rule;
+import io.meridel.protocol.Rule;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.ArrayList;
 import java.util.Collections;

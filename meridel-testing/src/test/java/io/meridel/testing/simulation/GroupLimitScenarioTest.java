@@ -3,8 +3,8 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.group.Groups;
-import io.meridel.core.group.JoinRefusedException;
+import io.meridel.services.group.Groups;
+import io.meridel.services.group.JoinRefusedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

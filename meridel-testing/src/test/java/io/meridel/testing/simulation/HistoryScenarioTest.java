@@ -6,10 +6,10 @@ import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets
 import static io.meridel.testing.simulation.RetentionScenarioTest.publishUntilFull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.Subscription;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.protocol.Subscription;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;

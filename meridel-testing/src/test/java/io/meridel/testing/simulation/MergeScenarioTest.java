@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Tag;

@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.session.SessionKey;
+import io.meridel.services.session.SessionKey;
 import io.meridel.testing.simulation.ClientSessionScenarioTest.Connection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.Log;
+import io.meridel.storage.Log;
 import io.meridel.wire.NamedIds;
 import io.meridel.wire.ProducerId;
 import java.util.Objects;

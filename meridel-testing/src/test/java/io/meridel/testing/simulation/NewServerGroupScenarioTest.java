@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.admin.RosterChange;
+import io.meridel.services.admin.RosterChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

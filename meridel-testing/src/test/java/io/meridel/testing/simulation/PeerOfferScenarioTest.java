@@ -1,7 +1,7 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static io.meridel.testing.simulation.DurableApp.getSubscriptions;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -5,9 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Publisher;
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.core.retained.StateScan;
+import io.meridel.protocol.Publisher;
+import io.meridel.services.retained.StateScan;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;

@@ -5,11 +5,11 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Rule;
-import io.meridel.core.session.SessionContent;
-import io.meridel.core.session.SessionKey;
-import io.meridel.core.session.SessionLease;
-import io.meridel.core.session.SessionStatus;
+import io.meridel.protocol.Rule;
+import io.meridel.services.session.SessionContent;
+import io.meridel.services.session.SessionKey;
+import io.meridel.services.session.SessionLease;
+import io.meridel.services.session.SessionStatus;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.log.Disk;
-import io.meridel.core.log.simulated.SimulatedDisk.ReadFault;
+import io.meridel.protocol.Subscription;
+import io.meridel.storage.Disk;
+import io.meridel.storage.simulated.SimulatedDisk.ReadFault;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeStatus;
-import io.meridel.core.log.Log;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.NodeStatus;
+import io.meridel.storage.Log;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import java.util.List;

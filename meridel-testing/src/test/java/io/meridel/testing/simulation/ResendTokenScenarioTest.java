@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Publisher;
+import io.meridel.protocol.Publisher;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;

@@ -4,12 +4,12 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.journal.JournalRecord.RetainedDelivery;
-import io.meridel.core.journal.JournalRecord.RetainedUnsaved;
-import io.meridel.core.log.Log;
 import io.meridel.core.node.Node;
 import io.meridel.core.node.NodeAssembly;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.journal.JournalRecord.RetainedDelivery;
+import io.meridel.protocol.journal.JournalRecord.RetainedUnsaved;
+import io.meridel.storage.Log;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -5,9 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.meridel.core.Rule;
-import io.meridel.core.Subscription;
-import io.meridel.core.subscription.HistoryReaders;
+import io.meridel.protocol.Rule;
+import io.meridel.protocol.Subscription;
+import io.meridel.protocol.subscription.HistoryReaders;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;

@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.roster.Roster;
+import io.meridel.protocol.roster.Roster;
 import io.meridel.wire.peer.Lane;
 import java.util.Comparator;
 import java.util.List;

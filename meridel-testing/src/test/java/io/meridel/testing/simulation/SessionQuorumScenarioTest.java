@@ -1,14 +1,14 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.core.session.SessionContent;
-import io.meridel.core.session.SessionKey;
-import io.meridel.core.session.SessionLease;
-import io.meridel.core.session.SessionStatus;
+import io.meridel.services.session.SessionContent;
+import io.meridel.services.session.SessionKey;
+import io.meridel.services.session.SessionLease;
+import io.meridel.services.session.SessionStatus;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.testing.simulation.ClientSessionScenarioTest.Connection;
 import io.meridel.wire.ControlRecord;

@@ -3,9 +3,9 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.log.BatchLocation;
-import io.meridel.core.log.Log;
-import io.meridel.core.session.SessionKey;
+import io.meridel.services.session.SessionKey;
+import io.meridel.storage.BatchLocation;
+import io.meridel.storage.Log;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

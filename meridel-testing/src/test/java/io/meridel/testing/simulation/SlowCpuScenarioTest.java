@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

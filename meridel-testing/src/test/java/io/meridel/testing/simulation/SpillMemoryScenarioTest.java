@@ -5,7 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
+import io.meridel.protocol.Subscription;
 import io.meridel.wire.Frontier;
 import java.util.ArrayList;
 import java.util.List;

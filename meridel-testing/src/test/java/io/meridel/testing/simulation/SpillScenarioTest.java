@@ -5,9 +5,9 @@ import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.Subscription;
-import io.meridel.core.admin.DurableSubscriptions;
-import io.meridel.core.log.simulated.SimulatedDisk;
+import io.meridel.protocol.Subscription;
+import io.meridel.services.admin.DurableSubscriptions;
+import io.meridel.storage.simulated.SimulatedDisk;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.WorkCounter;
 import io.meridel.wire.client.ErrorCode;

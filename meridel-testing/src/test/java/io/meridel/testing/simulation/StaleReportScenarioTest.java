@@ -3,7 +3,7 @@ package io.meridel.testing.simulation;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import io.meridel.wire.Ids;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;

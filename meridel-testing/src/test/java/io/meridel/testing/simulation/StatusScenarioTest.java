@@ -1,11 +1,11 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.MILLISECOND;
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.meridel.core.NodeStatus;
+import io.meridel.protocol.NodeStatus;
 import io.meridel.wire.peer.RangeFrame;
 import io.meridel.wire.peer.ReplicationFrame;
 import java.util.List;

@@ -5,7 +5,7 @@ import static io.meridel.testing.simulation.RetentionScenarioTest.publishBudgets
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.checkpoint.NodeSnapshot;
-import io.meridel.core.log.Log;
+import io.meridel.storage.Log;
 import io.meridel.wire.CausalOrder;
 import io.meridel.wire.Frontier;
 import java.util.List;

@@ -4,7 +4,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.core.node.ProtocolNode;
-import io.meridel.core.stream.StreamState;
+import io.meridel.protocol.stream.StreamState;
 import io.meridel.wire.Frontier;
 import java.util.List;
 import org.junit.jupiter.api.Test;

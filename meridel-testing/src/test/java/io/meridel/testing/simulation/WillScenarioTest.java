@@ -1,11 +1,11 @@
 package io.meridel.testing.simulation;
 
-import static io.meridel.core.runtime.Context.SECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.meridel.core.session.SessionKey;
-import io.meridel.core.session.SessionLease;
-import io.meridel.core.session.Wills;
+import io.meridel.services.session.SessionKey;
+import io.meridel.services.session.SessionLease;
+import io.meridel.services.session.Wills;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;

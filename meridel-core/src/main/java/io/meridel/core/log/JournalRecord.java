@@ -1,5 +1,0 @@
-package io.meridel.core.log;
-
-/** A journal record with its index. */
-@SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-record JournalRecord(long index, byte[] bytes) {}

@@ -1,6 +1,0 @@
-package io.meridel.core.log;
-
-import io.meridel.wire.ProducerId;
-
-/** The highest sequence number that was set for a producer. */
-public record ProducerMark(ProducerId producer, long sequence) {}

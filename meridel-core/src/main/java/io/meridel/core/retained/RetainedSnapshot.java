@@ -1,6 +1,0 @@
-package io.meridel.core.retained;
-
-import io.meridel.wire.Frontier;
-
-/** The retained state after exactly the messages that {@code cursor} covers. */
-public record RetainedSnapshot(RetainedState state, Frontier cursor) {}

@@ -1,4 +1,0 @@
-package io.meridel.core.session;
-
-/** Names a client session. A client identifier is private to its user. */
-public record SessionKey(String user, String clientId) {}

@@ -1,0 +1,183 @@
+package io.meridel.protocol.backlog;
+
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
+
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.DelayController;
+
+/**
+ * Paces the requests whose answers come from one site by the queueing delay of that link, so that
+ * backlog takes the spare capacity and leaves the queue short for live traffic. Requests are spread
+ * over the round trip, so a window smaller than one batch still has its effect.
+ *
+ * <p>The servers of a site request the same ranges, and each range crosses the link once. So the
+ * largest of their windows bounds the whole site.
+ */
+final class LinkWindow {
+  private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
+  private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
+  private static final double FULL_RATE_SHARE = 0.6;
+  private static final int REQUESTS_PER_WINDOW = 8;
+
+  /** The answers to a request are sent at once, and take about this long of the link. */
+  private static final long MAX_REQUEST_MICROS = 10 * MILLISECOND;
+
+  /** The window outlives short outages, so that each short connection starts at full speed. */
+  private static final long RETENTION_MICROS = 30 * SECOND;
+
+  /**
+   * All servers pause at the same wall-clock times. A queue that never emptied would come to count
+   * as the link's fixed delay, and grow by the target each minute.
+   */
+  private static final long DRAIN_PERIOD_MILLIS = 25_000;
+
+  private static final long DRAIN_MILLIS = 100;
+
+  private final Context context;
+  private final Links links;
+  private final String site;
+  private final LinkLimit limit;
+  private final LinkController controller;
+  private final RouteDelayProbe probe = new RouteDelayProbe();
+  private long inFlightBytes;
+  private long lastRequestBytes;
+  private long nextRequestAt;
+  private long roundTripMicros;
+  private long minRoundTripMicros = Long.MAX_VALUE;
+  private long delayMicros;
+  private double growthBytesPerSecond;
+  private double arrivalBytesPerSecond;
+  private double peakBytesPerSecond;
+  private long answeredAt;
+  private long usedAt;
+
+  LinkWindow(Context context, Links links, String site, LinkLimit limit) {
+    this.limit = limit;
+    this.links = links;
+    this.site = site;
+    this.context = context;
+    this.controller = new LinkController(site.equals(context.getSelf().site()));
+    this.usedAt = context.getNow();
+  }
+
+  boolean isExpired() {
+    return inFlightBytes == 0 && context.getAge(usedAt) > RETENTION_MICROS;
+  }
+
+  /** Sets the rate at which the streams grow whose backlog takes this link. */
+  void setGrowth(double bytesPerSecond) {
+    growthBytesPerSecond = bytesPerSecond;
+  }
+
+  long computeRequestBytes() {
+    return Math.min(
+        limit.computeMaxRequestBytes(),
+        (long) computeWindowBytes()
+            / Math.max(REQUESTS_PER_WINDOW, roundTripMicros / MAX_REQUEST_MICROS));
+  }
+
+  /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
+  boolean isOpen() {
+    if (!limit.isOpen()
+        || probe.isDraining(inFlightBytes)
+        || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
+      return false;
+    }
+    if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
+      return true;
+    }
+    // A window that is mostly unused is unproven, even if its pace delays a burst of requests.
+    if (2 * Math.max(inFlightBytes, lastRequestBytes) >= computeWindowBytes()) {
+      controller.markLimiting(context.getNow());
+    }
+    if (inFlightBytes < computeWindowBytes()) {
+      context.wakeAt(nextRequestAt);
+    }
+    return false;
+  }
+
+  void onRequest(long byteCount, long pathRoundTripMicros) {
+    limit.onRequest(byteCount);
+    roundTripMicros = pathRoundTripMicros;
+    minRoundTripMicros = Math.min(minRoundTripMicros, roundTripMicros);
+    usedAt = context.getNow();
+    lastRequestBytes = byteCount;
+    nextRequestAt =
+        Math.clamp(nextRequestAt, context.getNow() - MAX_BURST_MICROS, context.getNow())
+            + (long) (byteCount / computeWindowBytes() * roundTripMicros);
+  }
+
+  void addInFlightBytes(long changeBytes) {
+    inFlightBytes += changeBytes;
+  }
+
+  /**
+   * Takes an answer that has met {@code measuredDelayMicros} in queues of the network, or {@code
+   * totalDelayMicros} with the task queues of the servers.
+   */
+  void onAnswer(LinkController.Arrival answer, long measuredDelayMicros, long totalDelayMicros) {
+    double timeConstantMicros = (double) Math.max(SECOND, 2 * roundTripMicros);
+    arrivalBytesPerSecond =
+        arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
+            + answer.length() * (SECOND / timeConstantMicros);
+    peakBytesPerSecond = Math.max(peakBytesPerSecond, arrivalBytesPerSecond);
+    answeredAt = context.getNow();
+    long pathDelayMicros = removeRouteDelay(measuredDelayMicros);
+    // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
+    long ownMicros = (long) (answer.length() / arrivalBytesPerSecond * SECOND) - MAX_REQUEST_MICROS;
+    long waitMicros =
+        answer.latencyMicros() - (roundTripMicros - pathDelayMicros) - Math.max(0, ownMicros);
+    delayMicros = Math.clamp(waitMicros, 0, pathDelayMicros);
+    if (answer.latencyMicros() > roundTripMicros + MAX_UNEXPLAINED_LATENCY_MICROS) {
+      // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
+      delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
+    }
+    controller.update(context.getNow(), answer, delayMicros, roundTripMicros);
+  }
+
+  /**
+   * The window carries more than the streams grow, whatever the delay. Delay from busy processors
+   * would otherwise keep a server that once fell behind from catching up. A link that is narrower
+   * than the growth gets no more than that multiple of what it carries.
+   */
+  double computeWindowBytes() {
+    return Math.max(
+        controller.getWindowBytes(),
+        DelayController.MIN_RATE_TO_GROWTH
+            * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
+            * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
+            / SECOND);
+  }
+
+  /**
+   * A longer route delays both directions and leaves the link underused. A queue that live traffic
+   * has built must not be taken for one.
+   */
+  private long removeRouteDelay(long measuredMicros) {
+    boolean mayProbe =
+        !site.equals(context.getSelf().site())
+            && arrivalBytesPerSecond < FULL_RATE_SHARE * peakBytesPerSecond
+            && roundTripMicros - minRoundTripMicros > 3 * measuredMicros / 2
+            && 4 * growthBytesPerSecond < peakBytesPerSecond;
+    return probe.filterDelay(
+        context.getNow(),
+        measuredMicros,
+        mayProbe ? controller.computeHighDelay() : Long.MAX_VALUE,
+        roundTripMicros);
+  }
+
+  /**
+   * A batch that exceeds the window stands for many round trips, in which the window gets no
+   * sample. So the rest of that wait applies only while the path has a queue.
+   */
+  private boolean isRequestDue() {
+    Peer link = links.findSiteLink(site);
+    return context.getNow() >= nextRequestAt
+        || (inFlightBytes == 0
+            && controller.getWindowBytes() < lastRequestBytes
+            && (link == null || link.getQueueingDelay() < LinkController.BUSY_DELAY));
+  }
+}

@@ -1,0 +1,79 @@
+package io.meridel.protocol.backlog;
+
+import static io.meridel.protocol.runtime.Context.SECOND;
+
+import io.meridel.protocol.stream.StreamState;
+
+/** The sizes and rates of one stream's backlog. */
+final class StreamMeter {
+  private static final double ASSUMED_MESSAGE_BYTES = 1024;
+  private static final double ANSWER_WEIGHT = 0.25;
+
+  private final StreamState stream;
+  private long totalBytes;
+  private long totalMessageCount;
+  private double recentBytes;
+  private double recentMessageCount;
+  private double recentBatchCount;
+  private long deliveredSequence;
+  private long knownSequence;
+  private double deliveredBytesPerSecond;
+  private double growthBytesPerSecond;
+
+  StreamMeter(StreamState stream) {
+    this.stream = stream;
+    this.deliveredSequence = stream.getDeliveryAppended();
+  }
+
+  void recordAnswer(long byteCount, long messageCount, int batchCount) {
+    totalBytes += byteCount;
+    totalMessageCount += messageCount;
+    recentBytes += ANSWER_WEIGHT * (byteCount - recentBytes);
+    recentMessageCount += ANSWER_WEIGHT * (messageCount - recentMessageCount);
+    recentBatchCount += ANSWER_WEIGHT * (batchCount - recentBatchCount);
+  }
+
+  /** Returns the bytes that were delivered in the {@code elapsedMicros} since the last call. */
+  long sampleDelivery(long elapsedMicros) {
+    long messageCount = Math.max(0, stream.getDeliveryAppended() - deliveredSequence);
+    deliveredSequence = stream.getDeliveryAppended();
+    deliveredBytesPerSecond =
+        deliveredBytesPerSecond * Math.exp(-(double) elapsedMicros / SECOND)
+            + messageCount * getMessageBytes();
+    return (long) (messageCount * getMessageBytes());
+  }
+
+  /** Must be called once a second. A heal reveals a backlog at once, and that step is no growth. */
+  void sampleGrowth() {
+    double sample =
+        knownSequence == 0 ? 0 : Math.max(0, stream.getKnown() - knownSequence) * getMessageBytes();
+    growthBytesPerSecond = Math.min(sample, 2 * growthBytesPerSecond + (1 << 20));
+    knownSequence = stream.getKnown();
+  }
+
+  boolean hasSizes() {
+    return totalMessageCount > 0;
+  }
+
+  /** Returns the size of a message in the latest answers. */
+  double getMessageBytes() {
+    return hasSizes() ? recentBytes / recentMessageCount : ASSUMED_MESSAGE_BYTES;
+  }
+
+  /** Returns the size of a message in all answers, on which the servers of a site agree. */
+  double getMeanMessageBytes() {
+    return hasSizes() ? (double) totalBytes / totalMessageCount : ASSUMED_MESSAGE_BYTES;
+  }
+
+  double getBatchBytes() {
+    return hasSizes() ? recentBytes / recentBatchCount : 0;
+  }
+
+  double getDeliveredBytesPerSecond() {
+    return deliveredBytesPerSecond;
+  }
+
+  double getGrowthBytesPerSecond() {
+    return growthBytesPerSecond;
+  }
+}

@@ -1,0 +1,70 @@
+package io.meridel.services.admin;
+
+import static io.meridel.services.durable.DurablePins.formatPinName;
+
+import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.client.ErrorCode;
+
+/** The refusals of requests about durable subscriptions. */
+final class DurableErrors {
+  private DurableErrors() {}
+
+  static void checkLimit(String item, int count, int limit) {
+    if (count > limit) {
+      throw new AdminException(
+          ErrorCode.LIMIT_EXCEEDED, count + " " + item + " exceed the limit of " + limit);
+    }
+  }
+
+  static void checkOwner(String name, String owner, DurableSubscriptions.Caller caller) {
+    if (!caller.admin() && !owner.equals(caller.user())) {
+      throw new AdminException(
+          ErrorCode.NOT_AUTHORIZED, formatPinName(name) + " belongs to another user");
+    }
+  }
+
+  static AdminException createLimitError(DurableCopy copy) {
+    return new AdminException(
+        ErrorCode.LIMIT_EXCEEDED,
+        formatPinName(copy.name())
+            + " has ended: its unacknowledged messages exceeded its limit of "
+            + copy.limitBytes()
+            + " bytes, and are no longer kept; delete it to use the name again");
+  }
+
+  static AdminException createCatchingUpError(String name) {
+    return new AdminException(
+        ErrorCode.UNAVAILABLE,
+        "this server is catching up, and cannot tell yet whether "
+            + formatPinName(name)
+            + " exists");
+  }
+
+  static AdminException createDeletedError(String name) {
+    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " was deleted");
+  }
+
+  static AdminException createRecreatedError(String name) {
+    return new AdminException(
+        ErrorCode.NOT_FOUND,
+        formatPinName(name)
+            + " was deleted and created again, and this client cannot tell the two apart; subscribe again without a cursor, or upgrade the client to 0.3.0");
+  }
+
+  static AdminException createEarlierStartError(String name) {
+    return AdminException.createConflict(
+        formatPinName(name)
+            + " was created twice, and the other creation needs messages that precede this client's start; subscribe again without a cursor to get them");
+  }
+
+  static AdminException createSkippedMessagesError(String name) {
+    return new AdminException(
+        ErrorCode.CURSOR_TRIMMED,
+        formatPinName(name)
+            + " was created twice, and no copy has all messages after both starts; subscribe from the earliest message to accept the gap and get the remaining ones");
+  }
+
+  static AdminException createNotFound(String name) {
+    return new AdminException(ErrorCode.NOT_FOUND, formatPinName(name) + " does not exist");
+  }
+}
