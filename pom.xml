@@ -17,6 +17,7 @@
 
   <modules>
     <module>meridel-wire</module>
+    <module>meridel-json</module>
     <module>meridel-storage</module>
     <module>meridel-protocol</module>
     <module>meridel-services</module>
@@ -48,6 +49,11 @@
       <dependency>
         <groupId>io.meridel</groupId>
         <artifactId>meridel-wire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-json</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

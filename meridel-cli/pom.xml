@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
+      <artifactId>meridel-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.meridel</groupId>
       <artifactId>meridel-loadgen</artifactId>
     </dependency>
   </dependencies>

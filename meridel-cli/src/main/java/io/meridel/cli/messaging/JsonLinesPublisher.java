@@ -3,15 +3,14 @@ package io.meridel.cli.messaging;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
+import io.meridel.json.InvalidInputException;
+import io.meridel.json.JsonInput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 
 /** Publishes input lines as one pipeline, on a thread of its own. */
 final class JsonLinesPublisher {
-  /** The length of the longest JSON escape of one byte. */
-  private static final int MAX_ESCAPE_BYTES = 6;
-
   private final MeridelClient client;
   private final OutcomePrinter printer;
   private final boolean retainsByDefault;
@@ -28,8 +27,7 @@ final class JsonLinesPublisher {
 
   private void readLines(InputStream input) {
     try {
-      publishLines(
-          new LineReader(input, MAX_ESCAPE_BYTES * client.getLimits().computeMaxBlockBytes()));
+      publishLines(new LineReader(input, JsonInput.computeMaxTextBytes(client.getLimits())));
       printer.endInput(null);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       printer.endInput(e);
@@ -52,7 +50,7 @@ final class JsonLinesPublisher {
           OutgoingMessage message = parser.parseLine(line);
           client.publish(message, printer.createCallback(reader.getLineNumber()));
         }
-      } catch (InvalidLineException e) {
+      } catch (InvalidInputException e) {
         printer
             .createCallback(reader.getLineNumber())
             .accept(new PublishOutcome.Refused(e.getReason(), String.valueOf(e.getMessage())));

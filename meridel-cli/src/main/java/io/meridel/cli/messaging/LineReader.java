@@ -1,5 +1,6 @@
 package io.meridel.cli.messaging;
 
+import io.meridel.json.InvalidInputException;
 import io.meridel.wire.RefusalReason;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,9 +28,9 @@ final class LineReader {
   /**
    * Returns the next line, valid until the next call, or null at the end of the input.
    *
-   * @throws InvalidLineException as soon as a line is too long; the next call skips its rest
+   * @throws InvalidInputException as soon as a line is too long; the next call skips its rest
    */
-  @Nullable ByteBuffer readLine() throws IOException, InvalidLineException {
+  @Nullable ByteBuffer readLine() throws IOException, InvalidInputException {
     int scannedBytes = 0;
     while (true) {
       int lineEnd = start + scannedBytes;
@@ -43,7 +44,7 @@ final class LineReader {
       if (scannedBytes > maxLineBytes) {
         discarding = true;
         lineNumber++;
-        throw new InvalidLineException(
+        throw new InvalidInputException(
             RefusalReason.TOO_LARGE.getCode(), "the line exceeds " + maxLineBytes + " bytes");
       }
       if (lineEnd == end && fillBuffer()) {

@@ -3,6 +3,7 @@ package io.meridel.cli.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.client.OutgoingMessage;
+import io.meridel.json.InvalidInputException;
 import io.meridel.wire.message.Header;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -117,7 +118,7 @@ class JsonLinesInputTest {
           return results;
         }
         results.add(parser.parseLine(line));
-      } catch (InvalidLineException e) {
+      } catch (InvalidInputException e) {
         results.add(reader.getLineNumber() + ": " + e.getMessage());
       }
     }
