@@ -319,6 +319,16 @@ public sealed interface ControlRecord {
   @Tag(90)
   record ConfigEntry(String key, String value, long version) implements ControlRecord {}
 
+  /**
+   * A record of a replicated service, which alone decodes {@code payload}.
+   *
+   * @param level the feature level that a server needs to apply it. A server that supports the
+   *     level and lacks the service skips the record.
+   */
+  @Tag(100)
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record ServiceRecord(String service, int level, byte[] payload) implements ControlRecord {}
+
   /** Changes nothing. It lets a stream without traffic roll, which shortens the frontiers. */
   @Tag(80)
   record NoOp() implements ControlRecord {}

@@ -37,7 +37,7 @@ final class ViewHistory extends LogTotals {
   @Override
   public void onBatch(BatchLocation location, BatchHeader header) {
     super.onBatch(location, header);
-    header.controlRecords().forEach(roster::apply);
+    header.controlRecords().forEach(roster::applyRecord);
     View view = viewsById.computeIfAbsent(header.viewId(), _ -> new View());
     if (!header.viewMembers().isEmpty()) {
       view.members = header.viewMembers();

@@ -3,6 +3,7 @@ package io.meridel.core.node;
 import io.meridel.protocol.NodeStatus;
 import io.meridel.protocol.Publisher;
 import io.meridel.protocol.Subscription;
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.subscription.CursorLeases;
 import io.meridel.services.admin.Administration;
 import io.meridel.services.group.Groups;
@@ -208,6 +209,9 @@ public interface Node {
   boolean acceptMove(String server, List<Frontier> cursors, boolean waiting);
 
   NodeStatus getStatus();
+
+  /** Returns the registered service of class {@code type}. */
+  <T extends ReplicatedStateMachine> T getService(Class<T> type);
 
   /** Returns the operator's commands and the durable subscriptions. */
   Administration getAdministration();

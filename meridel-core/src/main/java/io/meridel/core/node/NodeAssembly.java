@@ -46,6 +46,7 @@ import io.meridel.protocol.sequencing.Admission;
 import io.meridel.protocol.sequencing.PredecessorAvailability;
 import io.meridel.protocol.sequencing.Publishing;
 import io.meridel.protocol.sequencing.Sequencer;
+import io.meridel.protocol.service.ServiceRegistry;
 import io.meridel.protocol.stability.StableFrontier;
 import io.meridel.protocol.stream.MessageCounts;
 import io.meridel.protocol.stream.StreamTable;
@@ -124,6 +125,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final SiteBarriers siteBarriers;
   public final SiteBarrierResponder siteBarrierResponder;
   public final Administration administration;
+  public final ServiceRegistry services;
 
   public NodeAssembly(Context context, Network network, BatchEncoder encoder) {
     this.context = context;
@@ -263,6 +265,9 @@ public final class NodeAssembly implements ReplicatedState {
             budget::hasReserve,
             retention.adoption::isPending);
     administration = AdminWiring.createAdministration(this);
+    services =
+        new ServiceRegistry(
+            roster, groups, sessions, losses, gapStarts, siteBarriers, administration);
   }
 
   private LocalSettings getLocalSettings() {
@@ -321,16 +326,8 @@ public final class NodeAssembly implements ReplicatedState {
 
   /** Captures the state as of the log's appended position. */
   NodeSnapshot captureSnapshot() {
-    List<ControlRecord> controlRecords = new ArrayList<>(roster.listChanges());
-    controlRecords.addAll(groups.listMemberships());
-    controlRecords.addAll(sessions.listRecords());
-    controlRecords.addAll(losses.listRecords());
-
-    controlRecords.addAll(gapStarts.listRecords());
-    controlRecords.addAll(siteBarriers.listRecords());
-    controlRecords.addAll(administration.listRecords());
     List<JournalRecord.Event> localEvents = new ArrayList<>(journal.listLocalEvents());
-    localEvents.addAll(administration.listLocalEvents());
+    localEvents.addAll(services.listLocalEvents());
     localEvents.addAll(retainedBatches.listLocalEvents());
     localEvents.addAll(initialCatchUp.listLocalEvents());
 
@@ -341,7 +338,7 @@ public final class NodeAssembly implements ReplicatedState {
         view.getInstalled(),
         streams.createSnapshot(),
         counts.createSnapshot(),
-        controlRecords,
+        services.listRecords(),
         groups.listPositions(),
         custody.createSnapshot(),
         retention.createSnapshot(),
@@ -351,8 +348,7 @@ public final class NodeAssembly implements ReplicatedState {
 
   @Override
   public void clearSuperseded() {
-    sessions.clear();
-    administration.durableSubscriptions.clearShared();
+    services.clearSuperseded();
   }
 
   @Override
@@ -362,14 +358,7 @@ public final class NodeAssembly implements ReplicatedState {
 
   @Override
   public void applyControlRecord(ControlRecord record) {
-    roster.apply(record);
-    groups.apply(record);
-    sessions.apply(record);
-    losses.apply(record);
-
-    gapStarts.apply(record);
-    siteBarriers.apply(record);
-    administration.apply(record);
+    services.applyRecord(record);
   }
 
   private void onRoutedMessage(RoutedFrame.Endpoint origin, RoutedMessage message) {

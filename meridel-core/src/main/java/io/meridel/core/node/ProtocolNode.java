@@ -12,6 +12,7 @@ import io.meridel.protocol.Subscription;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.subscription.CursorLeases;
 import io.meridel.services.admin.Administration;
@@ -150,7 +151,7 @@ public final class ProtocolNode implements Node {
     parts.barrier.tick();
     parts.sessions.tick();
     parts.retention.tick();
-    parts.administration.tick();
+    parts.services.runTimers();
     statusReporter.tick();
   }
 
@@ -192,16 +193,8 @@ public final class ProtocolNode implements Node {
         parts.budget.getPeerOffers().recordOffer(peer);
       }
       case LinkFrame.Preconnect _ -> {}
-      case AdminFrame.DrainQuery _,
-          AdminFrame.DrainProgress _,
-          SubscriptionFrame.CursorQuery _,
-          SubscriptionFrame.CursorAnswer _,
-          AdminFrame.ConfigQuery _,
-          AdminFrame.ConfigPage _,
-          AdminFrame.ConfigPush _,
-          AdminFrame.LossQuery _,
-          AdminFrame.LossAnswer _ ->
-          parts.administration.onFrame(peer, frame);
+      case AdminFrame _, SubscriptionFrame _, CustodyFrame.AuditAnswer _ ->
+          parts.services.onFrame(peer, frame);
       case ReplicationFrame.Locate locate -> {
         Runnable answer =
             () -> {
@@ -225,7 +218,6 @@ public final class ProtocolNode implements Node {
       case CustodyFrame.CustodyAnswer answer -> parts.retention.custodyAudit.onAnswer(peer, answer);
       case CustodyFrame.AuditQuery query ->
           peer.send(parts.retention.custodyAudit.answerAudit(query));
-      case CustodyFrame.AuditAnswer answer -> parts.administration.onFrame(peer, answer);
       case CustodyFrame.CoverageQuery query ->
           peer.send(parts.retention.coverage.answerQuery(peer, query));
       case CustodyFrame.CoverageAnswer answer -> parts.retention.coverage.onAnswer(peer, answer);
@@ -470,6 +462,11 @@ public final class ProtocolNode implements Node {
   @Override
   public Administration getAdministration() {
     return parts.administration;
+  }
+
+  @Override
+  public <T extends ReplicatedStateMachine> T getService(Class<T> type) {
+    return parts.services.getService(type);
   }
 
   @Override

@@ -42,7 +42,7 @@ public final class Recovery implements Log.Replay {
     }
     parts.retained.completeRecovery();
     parts.installer.start();
-    parts.administration.completeRecovery();
+    parts.services.completeRecovery();
   }
 
   @Override
@@ -67,7 +67,7 @@ public final class Recovery implements Log.Replay {
     parts.custody.restore(snapshot.custody());
     parts.retention.restore(snapshot.retention());
     parts.administration.restore(snapshot.administration());
-    snapshot.localEvents().forEach(parts.administration::replay);
+    snapshot.localEvents().forEach(parts.services::replayEvent);
     snapshot.localEvents().forEach(parts.retainedBatches::applyEvent);
   }
 
@@ -147,21 +147,6 @@ public final class Recovery implements Log.Replay {
       case JournalRecord.BaselineAdvanced baseline ->
           parts.retention.baselines.restore(baseline.checkpoint());
       case JournalRecord.BaselineAdopted adopted -> parts.retention.adoption.apply(adopted, index);
-      case JournalRecord.DurableStored _,
-          JournalRecord.UnfilteredDurableStored _,
-          JournalRecord.PrefixDurableStored _,
-          JournalRecord.SpillChanged _,
-          JournalRecord.DurableDeleted _,
-          JournalRecord.DurableTombstoneStored _,
-          JournalRecord.DurableDeletionStored _,
-          JournalRecord.DurableLimitStored _,
-          JournalRecord.SpillUnread _,
-          JournalRecord.DrainChanged _,
-          JournalRecord.BudgetEntryHandled _,
-          JournalRecord.ConfigFetched _,
-          JournalRecord.LocalSettingChanged _,
-          JournalRecord.BudgetChanged _ ->
-          parts.administration.replay(event);
       case JournalRecord.RetainedSaved _, JournalRecord.RetainedUnsaved _ ->
           parts.retainedBatches.applyEvent(event);
       case JournalRecord.CommonPastAdvanced _ -> {}
@@ -170,6 +155,7 @@ public final class Recovery implements Log.Replay {
           JournalRecord.RolledBack _,
           JournalRecord.MarksStaged _,
           JournalRecord.StreamsStaged _ -> {}
+      default -> parts.services.replayEvent(event);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.meridel.protocol.delivery;
 
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.protocol.stream.Stripes;
@@ -21,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * The ranges that an operator has declared lost. A declaration only permits a server to pass over
  * messages that it lacks when their turn comes: a copy that it has by then is delivered.
  */
-public final class DeclaredLosses {
+public final class DeclaredLosses implements ReplicatedStateMachine {
   private final Set<ControlRecord.LostStreamRange> streamRanges = new LinkedHashSet<>();
   private final Set<ControlRecord.LostProducerRange> producerRanges = new LinkedHashSet<>();
 
   /** The names, by their high half, whose gaps may end with a message that has no digest. */
   private final Map<Long, ControlRecord.UndigestedPrefix> gapNames = new LinkedHashMap<>();
 
-  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (record instanceof ControlRecord.LostStreamRange range) {
       streamRanges.add(range);
     } else if (record instanceof ControlRecord.LostProducerRange range) {
@@ -40,7 +41,7 @@ public final class DeclaredLosses {
     }
   }
 
-  /** Returns the applied records, from which {@link #apply} restores this state. */
+  @Override
   public List<ControlRecord> listRecords() {
     return Stream.of(streamRanges, producerRanges, gapNames.values())
         .<ControlRecord>flatMap(Collection::stream)

@@ -1,5 +1,6 @@
 package io.meridel.protocol.delivery;
 
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.wire.BatchHeader;
@@ -17,7 +18,7 @@ import java.util.Set;
  * <p>A barrier orders only deliveries. No token implies its answers, since those also follow
  * messages that are concurrent with the barrier's successors.
  */
-public final class SiteBarriers {
+public final class SiteBarriers implements ReplicatedStateMachine {
   private final StreamTable streams;
   private final Set<SiteBarrierAnswer> deliveredAnswers = new LinkedHashSet<>();
   private final Map<SiteBarrierAnswer, ControlRecord.SiteBarrier> barriersByAwaitedAnswer =
@@ -27,8 +28,8 @@ public final class SiteBarriers {
     this.streams = streams;
   }
 
-  /** Applies a delivered record. Records of other kinds have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (record instanceof SiteBarrierAnswer answer) {
       deliveredAnswers.add(answer);
       deliveredAnswers.removeIf(this::isObsolete);
@@ -36,7 +37,7 @@ public final class SiteBarriers {
     }
   }
 
-  /** Returns records from which {@link #apply} restores this state. */
+  @Override
   public List<ControlRecord> listRecords() {
     deliveredAnswers.removeIf(this::isObsolete);
     return List.copyOf(deliveredAnswers);

@@ -167,7 +167,7 @@ public final class InitialCatchUp {
     newServer |=
         members.stream().noneMatch(Peer::isListingSelf)
             && members.stream().anyMatch(peer -> peer.getState().ready())
-            && links.getRoster().listChanges().stream()
+            && links.getRoster().listRecords().stream()
                 .noneMatch(
                     change ->
                         change instanceof ControlRecord.AddServer add

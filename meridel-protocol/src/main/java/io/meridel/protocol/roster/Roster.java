@@ -1,5 +1,6 @@
 package io.meridel.protocol.roster;
 
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * retirements. It depends only on the set of those records, so concurrent changes converge in any
  * delivery order.
  */
-public final class Roster {
+public final class Roster implements ReplicatedStateMachine {
   private final Map<Long, ServerInfo> known = new TreeMap<>();
   private final Map<Long, String> announcedAddresses = new HashMap<>();
   private final Set<ControlRecord> changes = new LinkedHashSet<>();
@@ -47,7 +48,7 @@ public final class Roster {
 
   public Roster copy() {
     Roster copy = new Roster(List.copyOf(known.values()));
-    changes.forEach(copy::apply);
+    changes.forEach(copy::applyRecord);
     return copy;
   }
 
@@ -61,8 +62,8 @@ public final class Roster {
     return Ids.mix(1, server);
   }
 
-  /** Applies a delivered record. Records of other kinds and repeated records have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     switch (record) {
       case ControlRecord.AddServer add ->
           known.merge(add.server().computeId(), add.server(), this::selectEntry);
@@ -83,8 +84,8 @@ public final class Roster {
     rebuildMembers();
   }
 
-  /** Returns the applied records, from which {@link #apply} restores this roster. */
-  public List<ControlRecord> listChanges() {
+  @Override
+  public List<ControlRecord> listRecords() {
     return List.copyOf(changes);
   }
 

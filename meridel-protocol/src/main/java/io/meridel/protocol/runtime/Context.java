@@ -4,6 +4,7 @@ import io.meridel.protocol.NodeConfig;
 import io.meridel.protocol.NodeListener;
 import io.meridel.protocol.Rule;
 import io.meridel.storage.Log;
+import io.meridel.wire.Feature;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,7 @@ public final class Context {
   private long now;
   private long wallMillis;
   private long deadline;
+  private volatile int featureLevel = Feature.HIGHEST_LEVEL;
 
   public Context(
       NodeConfig config,
@@ -98,6 +100,16 @@ public final class Context {
 
   public boolean isEnabled(Rule rule) {
     return config.isEnabled(rule);
+  }
+
+  /** Returns whether this server may write what {@code feature} adds. Thread-safe. */
+  public boolean isEnabled(Feature feature) {
+    return featureLevel >= feature.getLevel();
+  }
+
+  /** Returns the cluster's feature level as this server knows it. It never falls. Thread-safe. */
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   public ServerInfo getSelf() {

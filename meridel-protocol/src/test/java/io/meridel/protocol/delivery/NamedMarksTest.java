@@ -43,7 +43,7 @@ class NamedMarksTest {
   @Test
   void heldMessageFollowsTheNumbersThatRelease010StoredUnderTheName() {
     DeclaredLosses losses = new DeclaredLosses();
-    losses.apply(new UndigestedPrefix(NAME, 0));
+    losses.applyRecord(new UndigestedPrefix(NAME, 0));
     assertThat(losses.hasProducerGap(createHeldHeader(3), fixture.log)).isTrue();
 
     fixture.log.setProducerMark(NAME, 2);

@@ -20,8 +20,8 @@ class RosterTest {
             new ControlRecord.RetireServer("a"));
     Roster forward = new Roster(CONFIGURED);
     Roster backward = new Roster(CONFIGURED);
-    changes.forEach(forward::apply);
-    changes.reversed().forEach(backward::apply);
+    changes.forEach(forward::applyRecord);
+    changes.reversed().forEach(backward::applyRecord);
 
     assertThat(forward.getSortedNames(forward.getMembers())).containsExactly("b", "d");
     assertThat(backward.getDigest())

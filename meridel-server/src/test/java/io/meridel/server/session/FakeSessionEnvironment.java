@@ -53,7 +53,7 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   public void publish(ControlRecord.SessionUpdates record, Consumer<Frontier> onStored) {
     recordCount++;
     onStored.accept(Frontier.EMPTY);
-    Objects.<Consumer<ControlRecord>>requireNonNullElse(recordInterceptor, sessions::apply)
+    Objects.<Consumer<ControlRecord>>requireNonNullElse(recordInterceptor, sessions::applyRecord)
         .accept(record);
   }
 

@@ -35,12 +35,12 @@ class OrphanedSessionTest {
     crashed.runCycle(102 * SECOND);
 
     FakeSessionEnvironment restarted = new FakeSessionEnvironment();
-    crashed.sessions.listRecords().forEach(restarted.sessions::apply);
+    crashed.sessions.listRecords().forEach(restarted.sessions::applyRecord);
     restarted.recordInterceptor = lateRecords::add;
     restarted.runCycle(100 * SECOND);
     assertThat(lateRecords).as("the last write and the closing record").hasSize(2);
     restarted.recordInterceptor = null;
-    lateRecords.forEach(restarted.sessions::apply);
+    lateRecords.forEach(restarted.sessions::applyRecord);
     for (int seconds = 101; seconds < 110; seconds++) {
       restarted.runCycle(seconds * SECOND);
     }

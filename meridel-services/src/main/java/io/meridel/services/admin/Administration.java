@@ -6,6 +6,7 @@ import io.meridel.protocol.membership.Readiness;
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.Timing;
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Ids;
 import io.meridel.wire.client.ErrorCode;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The operator's commands, and the state that they keep in the log. */
-public final class Administration {
+public final class Administration implements ReplicatedStateMachine {
   private static final int MAX_OPERATION_COUNT = 16;
 
   /**
@@ -134,6 +135,7 @@ public final class Administration {
     return progress;
   }
 
+  @Override
   public void onFrame(Peer sender, PeerFrame frame) {
     switch (frame) {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
@@ -150,7 +152,8 @@ public final class Administration {
     }
   }
 
-  public void tick() {
+  @Override
+  public void runTimers() {
     announcer.tick();
     fetcher.tick();
     budget.tick();
@@ -165,8 +168,8 @@ public final class Administration {
     leasesById.values().forEach(lease -> lease.operation().tick());
   }
 
-  /** Applies a delivered record. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (record instanceof ControlRecord.ConfigEntry entry) {
       config.apply(entry);
     } else {
@@ -174,15 +177,15 @@ public final class Administration {
     }
   }
 
-  /** Returns the records from which {@link #apply} restores the replicated state. */
+  @Override
   public List<ControlRecord> listRecords() {
     return Stream.concat(
             config.listRecords().stream(), durableSubscriptions.records.listRecords().stream())
         .toList();
   }
 
-  /** Applies a journal record during recovery. Records of other parts have no effect. */
-  public void replay(JournalRecord.Event event) {
+  @Override
+  public void replayEvent(JournalRecord.Event event) {
     switch (event) {
       case JournalRecord.DrainChanged changed -> drain.restore(changed.leavingServers());
       case JournalRecord.BudgetChanged changed -> budget.restore(changed);
@@ -193,7 +196,7 @@ public final class Administration {
     }
   }
 
-  /** Returns the events from which {@link #replay} restores the state outside the snapshot. */
+  @Override
   public List<JournalRecord.Event> listLocalEvents() {
     List<JournalRecord.Event> events = new ArrayList<>(durableSubscriptions.records.listEvents());
     events.add(budget.createHandledEvent());
@@ -208,11 +211,17 @@ public final class Administration {
   public void restore(Snapshot snapshot) {
     snapshot
         .durableCopies()
-        .forEach(copy -> replay(new JournalRecord.UnfilteredDurableStored(copy)));
+        .forEach(copy -> replayEvent(new JournalRecord.UnfilteredDurableStored(copy)));
     drain.restore(snapshot.leavingServers());
     budget.restore(snapshot.budget());
   }
 
+  @Override
+  public void clearSuperseded() {
+    durableSubscriptions.clearShared();
+  }
+
+  @Override
   public void completeRecovery() {
     budget.completeRecovery();
     durableSubscriptions.records.completeRecovery();

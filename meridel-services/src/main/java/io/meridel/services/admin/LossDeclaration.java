@@ -93,7 +93,7 @@ public final class LossDeclaration extends Operation {
     this.mergedRoster = roster.copy();
     request.servers().stream()
         .filter(server -> mergedRoster.find(server.computeId()) == null)
-        .forEach(server -> mergedRoster.apply(new ControlRecord.AddServer(server)));
+        .forEach(server -> mergedRoster.applyRecord(new ControlRecord.AddServer(server)));
     requireCurrentFile();
     String id = request.id();
     if (!id.matches("[0-9a-f]{16}|[0-9a-f]{32}")) {
@@ -141,7 +141,7 @@ public final class LossDeclaration extends Operation {
         return;
       }
       answersByServer.put(server, lossAnswer);
-      lossAnswer.rosterChanges().forEach(mergedRoster::apply);
+      lossAnswer.rosterChanges().forEach(mergedRoster::applyRecord);
     }
   }
 

@@ -92,7 +92,7 @@ public final class LossResponder {
   private List<ControlRecord> listRosterRecords() {
     Roster roster = links.getRoster();
     return Stream.concat(
-            roster.listChanges().stream(),
+            roster.listRecords().stream(),
             links.getLivePeers().stream()
                 .filter(peer -> roster.find(peer.getId()) == null)
                 .map(peer -> new ControlRecord.AddServer(peer.getInfo())))

@@ -4,6 +4,7 @@ import io.meridel.protocol.journal.JoinPosition;
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.sequencing.Publishing;
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.view.CurrentView;
 import io.meridel.wire.ControlRecord;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
  * Which apps have joined which group. Joins and leaves are control records, so they are in causal
  * order with messages, and an app is visible wherever its server is in the view.
  */
-public final class Groups {
+public final class Groups implements ReplicatedStateMachine {
   /** An app in a group, and the name of its server. */
   public record Member(String name, String server) {}
 
@@ -120,8 +121,8 @@ public final class Groups {
     return () -> leave(id);
   }
 
-  /** Applies a delivered record. Records of other kinds have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (record instanceof ControlRecord.JoinGroup join) {
       delivered.put(join.membershipId(), join);
       changedGroups.add(join.group());
@@ -146,8 +147,8 @@ public final class Groups {
     return List.copyOf(positions.values());
   }
 
-  /** Returns the records from which {@link #apply} restores the delivered memberships. */
-  public List<ControlRecord> listMemberships() {
+  @Override
+  public List<ControlRecord> listRecords() {
     return delivered.values().stream()
         .filter(join -> !roster.isRetired(join.server()))
         .map(ControlRecord.class::cast)

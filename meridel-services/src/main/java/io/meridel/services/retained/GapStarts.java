@@ -1,5 +1,6 @@
 package io.meridel.services.retained;
 
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.stream.CausalPast;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.ControlRecord.GapStart;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * numbers. A past that contains such a stream implies that producer's earlier messages, although no
  * frontier names them.
  */
-public final class GapStarts {
+public final class GapStarts implements ReplicatedStateMachine {
   /** The streams that were delivered when it was taken. It is immutable. */
   record Snapshot(Map<ProducerId, List<GapStart>> startsByProducer) {
     /**
@@ -35,14 +36,14 @@ public final class GapStarts {
   private final Set<GapStart> starts = new LinkedHashSet<>();
   private @Nullable Snapshot snapshot;
 
-  /** Applies a record. Records of other kinds and repeated records have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (record instanceof GapStart start && starts.add(start)) {
       snapshot = null;
     }
   }
 
-  /** Returns records from which {@link #apply} restores this state. */
+  @Override
   public List<ControlRecord> listRecords() {
     return List.copyOf(starts);
   }

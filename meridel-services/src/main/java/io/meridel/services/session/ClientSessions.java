@@ -2,6 +2,7 @@ package io.meridel.services.session;
 
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.services.session.SessionUpdate.Claim;
 import io.meridel.services.session.SessionUpdate.State;
 import io.meridel.wire.ControlRecord;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * control records. Only its <em>owner</em> writes a session. Another server claims it, and a {@link
  * Quorum} gives the claimant all that the client has done. See journal/session-quorums.md.
  */
-public final class ClientSessions implements SessionStore {
+public final class ClientSessions implements ReplicatedStateMachine, SessionStore {
   /** The bits of an epoch below its wall time. They are random, which makes epochs unique. */
   private static final int EPOCH_RANDOM_BITS = 20;
 
@@ -217,8 +218,8 @@ public final class ClientSessions implements SessionStore {
         : wills.describeUnpublished().stream().toList();
   }
 
-  /** Applies a delivered record. Records of other kinds have no effect. */
-  public void apply(ControlRecord record) {
+  @Override
+  public void applyRecord(ControlRecord record) {
     if (!(record instanceof ControlRecord.SessionUpdates(List<byte[]> updates))) {
       return;
     }
@@ -260,7 +261,7 @@ public final class ClientSessions implements SessionStore {
     }
   }
 
-  /** Returns the records from which {@link #apply} restores the sessions. */
+  @Override
   public List<ControlRecord> listRecords() {
     List<byte[]> updates = table.encodeAll();
     witnessSets.listRecords().forEach(record -> updates.add(SessionUpdate.CODEC.encode(record)));
@@ -273,7 +274,8 @@ public final class ClientSessions implements SessionStore {
   }
 
   /** Forgets all sessions, before the records of a baseline that covers this server's own. */
-  public void clear() {
+  @Override
+  public void clearSuperseded() {
     table.clear();
   }
 

@@ -177,7 +177,9 @@ class DurableFailureScenarioTest {
     ControlRecord record =
         new ControlRecord.UnfilteredDurableCopy(
             7, Ids.hashName(first.getName()), NAME, "app", Frontier.EMPTY, false);
-    simulation.getServers().forEach(server -> server.getNode().getAdministration().apply(record));
+    simulation
+        .getServers()
+        .forEach(server -> server.getNode().getAdministration().applyRecord(record));
     scenario.runFor(2 * SECOND);
 
     new DurableApp(simulation, first, NAME, "track/#");
@@ -194,10 +196,10 @@ class DurableFailureScenarioTest {
     Administration administration = first.getNode().getAdministration();
     SimulatedCommand.retireServers(simulation, first, List.of(retired), false).await();
 
-    administration.apply(
+    administration.applyRecord(
         new ControlRecord.UnfilteredDurableCopy(
             7, Ids.hashName(retired.getName()), NAME, "app", Frontier.EMPTY, false));
-    administration.apply(new ControlRecord.RetireServer(retired.getName()));
+    administration.applyRecord(new ControlRecord.RetireServer(retired.getName()));
 
     assertThat(getSubscriptions(first).listCopies()).isEmpty();
   }

@@ -119,7 +119,9 @@ class DurableRunbookScenarioTest {
               template.origin(),
               0,
               false);
-      simulation.getServers().forEach(server -> server.getNode().getAdministration().apply(copy));
+      simulation
+          .getServers()
+          .forEach(server -> server.getNode().getAdministration().applyRecord(copy));
     }
 
     scenario.runFor(5 * SECOND);
