@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ final class EventPrinter implements SubscriptionListener {
    */
   private Supplier<@Nullable Token> lastCursor = () -> null;
 
+  private @Nullable Message lastMessage;
+  private @Nullable MessageCommand command;
+  private Consumer<Token> onCommandSucceeded = _ -> {};
+
   EventPrinter(OutputStream output, boolean jsonLines, boolean printsProgress, long messageCount)
       throws IOException {
     this.printsProgress = printsProgress;
@@ -55,14 +60,24 @@ final class EventPrinter implements SubscriptionListener {
     }
   }
 
+  /** Passes each message to {@code command} in place of the output, and then its cursor on. */
+  synchronized void setCommand(MessageCommand command, Consumer<Token> onSucceeded) {
+    this.command = command;
+    onCommandSucceeded = onSucceeded;
+  }
+
   @Override
   public synchronized void onMessage(Message message) {
     if (finished.isDone()) {
       return;
     }
+    lastMessage = message;
     runOutput(
         () -> {
-          if (jsonWriter != null) {
+          if (command != null) {
+            flushWriters();
+            runCommand(command, message);
+          } else if (jsonWriter != null) {
             jsonWriter.writeMessage(message);
           } else {
             writeTextLine(
@@ -210,6 +225,11 @@ final class EventPrinter implements SubscriptionListener {
     return printed == null ? subscription.getCursor() : printed.join(subscription.getCursor());
   }
 
+  /** Returns the cursor of the last printed message, or null. */
+  synchronized @Nullable Token getMessageCursor() {
+    return lastMessage == null ? null : lastMessage.getCursor();
+  }
+
   /** Throws if this or any earlier write has failed. */
   synchronized void flush() throws IOException {
     runOutput(this::flushWriters);
@@ -226,6 +246,15 @@ final class EventPrinter implements SubscriptionListener {
     }
     textWriter.flush();
     lastEventNanos += System.nanoTime() - startNanos;
+  }
+
+  private void runCommand(MessageCommand command, Message message) {
+    try {
+      command.run(message);
+      onCommandSucceeded.accept(message.getCursor());
+    } catch (IOException e) {
+      finished.completeExceptionally(e);
+    }
   }
 
   private void writeCursor(String type, String text, Token cursor) throws IOException {

@@ -2,17 +2,20 @@ package io.meridel.cli.messaging;
 
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
+import io.meridel.client.MeridelException;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
-import io.meridel.wire.client.Token;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -32,6 +35,14 @@ import picocli.CommandLine.Spec;
 public final class SubscribeCommand implements Callable<Integer> {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final long ANSWER_TIMEOUT_SECONDS = 10;
+
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final Set<Integer> PIPE_AND_SOCKET_TYPES = Set.of(0x1000, 0xC000);
+
+  private enum AckMode {
+    FLUSH,
+    STDIN
+  }
 
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
@@ -60,6 +71,20 @@ public final class SubscribeCommand implements Callable<Integer> {
           "Keep the cursor on the server under this name. Unacknowledged matches are kept.")
   private @Nullable String durableName;
 
+  @Option(
+      names = "--ack",
+      paramLabel = "flush|stdin",
+      description =
+          "With --durable: acknowledge a message once it is written (flush), or once its cursor arrives as a line of the standard input (stdin). The default is flush, and a pipe has none.")
+  private @Nullable AckMode ackMode;
+
+  @Option(
+      names = "--exec",
+      paramLabel = "COMMAND",
+      description =
+          "Run this shell command for each message, with the payload or the JSON line as its input. Exit code 0 acknowledges the message, and any other ends the subscriber.")
+  private @Nullable String commandLine;
+
   @Option(names = "--views", description = "Also print transitional and regular views.")
   private boolean withViews;
 
@@ -79,13 +104,12 @@ public final class SubscribeCommand implements Callable<Integer> {
   private @Nullable Duration idleTimeout;
 
   private final CountDownLatch ended = new CountDownLatch(1);
-  private @Nullable Token acknowledgedCursor;
-  private CompletableFuture<@Nullable Void> acknowledgement =
-      CompletableFuture.completedFuture(null);
+  private volatile boolean signalled;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     SubscriptionOptions options = createSubscriptionOptions();
+    checkAckMode();
     // System.out would hide write errors, such as a closed pipe.
     EventPrinter printer =
         new EventPrinter(
@@ -93,41 +117,115 @@ public final class SubscribeCommand implements Callable<Integer> {
     if (from.equals("state")) {
       printer.expectState();
     }
+    Acknowledger acknowledger = new Acknowledger(String.valueOf(durableName));
+    if (commandLine != null) {
+      printer.setCommand(new MessageCommand(commandLine, jsonLines), acknowledger::acknowledge);
+    }
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
         ClientSubscription subscription = client.subscribe(options, printer)) {
       printer.restartIdleTimer();
       if (durableName != null) {
+        acknowledger.setSubscription(subscription);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopPrinting(printer)));
       }
-      boolean idle = false;
       try {
-        while (!idle && !printer.awaitFinished(CHECK_INTERVAL)) {
-          if (acknowledgement.isDone()) {
-            acknowledgePrinted(printer, subscription);
-          }
-          if (idleTimeout != null && printer.isIdle(idleTimeout)) {
-            idle =
-                !printer.awaitFinished(measureRoundTrip(client).plus(CHECK_INTERVAL))
-                    && printer.stopIfIdle(idleTimeout);
-          }
+        runSubscription(client, subscription, printer, acknowledger);
+      } catch (ExecutionException e) {
+        // A failed command or input leaves the earlier acknowledgements valid.
+        if (!(e.getCause() instanceof MeridelException)) {
+          acknowledger.awaitConfirmed(Duration.ofSeconds(ANSWER_TIMEOUT_SECONDS));
         }
-      } finally {
-        printer.flush();
+        throw e;
       }
-      Optional<String> waitReason = subscription.getWaitReason();
-      if (idle && waitReason.isPresent()) {
-        throw new CommandException("still waiting at the idle timeout: " + waitReason.get());
-      }
-      acknowledgePrinted(printer, subscription);
-      awaitAcknowledgement();
+      acknowledger.awaitConfirmed(Duration.ofSeconds(ANSWER_TIMEOUT_SECONDS));
     } finally {
       ended.countDown();
     }
     return 0;
   }
 
+  private void runSubscription(
+      MeridelClient client,
+      ClientSubscription subscription,
+      EventPrinter printer,
+      Acknowledger acknowledger)
+      throws IOException, InterruptedException, ExecutionException {
+    boolean acknowledgesFlushed =
+        durableName != null && commandLine == null && ackMode != AckMode.STDIN;
+    CompletableFuture<?> input =
+        ackMode == AckMode.STDIN
+            ? CursorInput.startReading(System.in, acknowledger::acknowledge)
+            : new CompletableFuture<>();
+    boolean idle = false;
+    try {
+      while (!idle && !printer.awaitFinished(CHECK_INTERVAL)) {
+        if (acknowledger.isConfirmed() && acknowledgesFlushed) {
+          acknowledger.acknowledge(printer.flushAndGetCursor(subscription));
+        }
+        if (hasEnded(input) && messageCount == Long.MAX_VALUE && idleTimeout == null) {
+          printer.stop();
+        }
+        if (idleTimeout != null && printer.isIdle(idleTimeout)) {
+          idle =
+              !printer.awaitFinished(measureRoundTrip(client).plus(CHECK_INTERVAL))
+                  && printer.stopIfIdle(idleTimeout);
+        }
+      }
+    } finally {
+      printer.flush();
+    }
+    Optional<String> waitReason = subscription.getWaitReason();
+    if (idle && waitReason.isPresent()) {
+      throw new CommandException("still waiting at the idle timeout: " + waitReason.get());
+    }
+    if (acknowledgesFlushed) {
+      acknowledger.acknowledge(printer.flushAndGetCursor(subscription));
+    }
+    while (ackMode == AckMode.STDIN
+        && !hasEnded(input)
+        && !signalled
+        && !acknowledger.covers(printer.getMessageCursor())) {
+      Thread.sleep(CHECK_INTERVAL);
+    }
+  }
+
+  /** Throws the failure of {@code input}, if it has one. */
+  private static boolean hasEnded(CompletableFuture<?> input)
+      throws InterruptedException, ExecutionException {
+    boolean done = input.isDone();
+    if (done) {
+      input.get();
+    }
+    return done;
+  }
+
+  private void checkAckMode() throws IOException {
+    String violation = null;
+    if (ackMode != null && durableName == null) {
+      violation = "--ack needs --durable";
+    } else if (ackMode != null && commandLine != null) {
+      violation = "--exec excludes --ack, since its exit code acknowledges";
+    } else if (ackMode == AckMode.STDIN && !jsonLines) {
+      violation = "--ack stdin needs --jsonl, whose lines have the cursors";
+    } else if (commandLine != null && commandLine.isBlank()) {
+      violation = "the command of --exec is empty";
+    } else if (durableName != null && ackMode == null && commandLine == null && isOutputPipe()) {
+      violation =
+          "the output is a pipe, whose reader may exit before it has processed a message; choose --exec COMMAND, --ack stdin, or --ack flush to accept the loss of such messages";
+    }
+    if (violation != null) {
+      throw new ParameterException(spec.commandLine(), violation);
+    }
+  }
+
+  private static boolean isOutputPipe() throws IOException {
+    int mode = (int) Files.getAttribute(Path.of("/dev/fd/1"), "unix:mode");
+    return PIPE_AND_SOCKET_TYPES.contains(mode & FILE_TYPE_MASK);
+  }
+
   /** Lets the main thread acknowledge what it has printed, before a signal ends the process. */
   private void stopPrinting(EventPrinter printer) {
+    signalled = true;
     // The printer's monitor is held while the output blocks.
     Thread.startVirtualThread(printer::stop);
     try {
@@ -155,33 +253,6 @@ public final class SubscribeCommand implements Callable<Integer> {
           "no server answered at the idle timeout, so messages may be missing", e);
     }
     return Duration.ofNanos(System.nanoTime() - startNanos);
-  }
-
-  private void acknowledgePrinted(EventPrinter printer, ClientSubscription subscription)
-      throws IOException, InterruptedException, ExecutionException {
-    if (durableName == null) {
-      return;
-    }
-    awaitAcknowledgement();
-    Token cursor = printer.flushAndGetCursor(subscription);
-    if (cursor != null && !cursor.equals(acknowledgedCursor)) {
-      acknowledgedCursor = cursor;
-      acknowledgement = subscription.acknowledge(cursor);
-    }
-  }
-
-  private void awaitAcknowledgement() throws InterruptedException, ExecutionException {
-    try {
-      acknowledgement.get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (TimeoutException e) {
-      throw new CommandException(
-          "no server confirmed the cursor of '"
-              + durableName
-              + "' within "
-              + ANSWER_TIMEOUT_SECONDS
-              + " s, so printed messages may repeat",
-          e);
-    }
   }
 
   private SubscriptionOptions createSubscriptionOptions() {

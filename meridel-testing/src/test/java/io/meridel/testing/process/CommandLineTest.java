@@ -222,6 +222,36 @@ class CommandLineTest {
   }
 
   @Test
+  void durableSubscriberAcknowledgesOnlyWhatItsConsumerHasProcessed() throws Exception {
+    LocalCluster cluster = harness.start(1, 2);
+    String server = "--server=" + cluster.describeServer("site1-1").client();
+    MeridelClient client = harness.connectClient(harness.createClientOptions("site1-1"));
+    IntStream.range(0, 6).forEach(index -> Operator.publishStored(client, "hold-" + index));
+
+    Process piped =
+        new ProcessBuilder(Commands.createMeridelCommand("subscribe", server, "--durable=w"))
+            .start();
+    processes.add(piped);
+    assertThat(piped.getErrorStream()).asString(StandardCharsets.UTF_8).contains("--ack stdin");
+    assertThat(piped.waitFor()).isEqualTo(2);
+
+    RunningCommand failing =
+        startCommand("subscribe", server, "--jsonl", "--durable=w", "--exec=grep -v hold-2");
+    assertThat(getFields(failing.finish(1), "payload")).containsExactly("hold-0", "hold-1");
+    assertThat(Files.readString(failing.errorFile())).contains("exited with 1");
+
+    RunningCommand reader =
+        startCommand("subscribe", server, "--jsonl", "--durable=w", "--ack=stdin");
+    waitUntil("the other messages are printed", () -> reader.countLines() == 4);
+    String secondLine = Files.readAllLines(reader.outputFile()).get(1);
+    reader.input().write(JSON.readTree(secondLine).path("cursor").asText() + "\n");
+    reader.finish(0);
+
+    RunningCommand last = startCommand("subscribe", server, "--jsonl", "--durable=w", "--count=2");
+    assertThat(getFields(last.finish(0), "payload")).containsExactly("hold-4", "hold-5");
+  }
+
+  @Test
   void idleTimeoutFailsWhileTheOnlyServerIsPaused() throws Exception {
     LocalCluster cluster = harness.start(1, 2);
     Operator.publishStored(harness.connectClient(harness.createClientOptions("site1-1")), "hold");
