@@ -97,6 +97,7 @@ record AdminWiring(
     return new Administration(
         parts.context,
         parts.roster,
+        parts.links,
         config,
         announcer,
         new ConfigFetcher(

@@ -194,7 +194,7 @@ public final class ProtocolNode implements Node {
       }
       case LinkFrame.Preconnect _ -> {}
       case AdminFrame _, SubscriptionFrame _, CustodyFrame.AuditAnswer _ ->
-          parts.services.onFrame(peer, frame);
+          parts.services.onFrame(peer.getId(), frame);
       case ReplicationFrame.Locate locate -> {
         Runnable answer =
             () -> {

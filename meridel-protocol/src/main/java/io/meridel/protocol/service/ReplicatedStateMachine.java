@@ -1,7 +1,6 @@
 package io.meridel.protocol.service;
 
 import io.meridel.protocol.journal.JournalRecord;
-import io.meridel.protocol.link.Peer;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
@@ -35,8 +34,8 @@ public interface ReplicatedStateMachine {
   /** Runs once, after the last record and event of recovery. */
   default void completeRecovery() {}
 
-  /** Handles a frame that no part of the protocol consumes. */
-  default void onFrame(Peer sender, PeerFrame frame) {}
+  /** Handles a frame from the server {@code sender} that no part of the protocol consumes. */
+  default void onFrame(long sender, PeerFrame frame) {}
 
   /** Runs at the end of each tick of the node. */
   default void runTimers() {}

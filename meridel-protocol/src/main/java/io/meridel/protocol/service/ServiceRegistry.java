@@ -1,7 +1,6 @@
 package io.meridel.protocol.service;
 
 import io.meridel.protocol.journal.JournalRecord;
-import io.meridel.protocol.link.Peer;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.peer.PeerFrame;
 import java.util.List;
@@ -55,7 +54,7 @@ public final class ServiceRegistry implements ReplicatedStateMachine {
   }
 
   @Override
-  public void onFrame(Peer sender, PeerFrame frame) {
+  public void onFrame(long sender, PeerFrame frame) {
     services.forEach(service -> service.onFrame(sender, frame));
   }
 

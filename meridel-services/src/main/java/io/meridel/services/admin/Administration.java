@@ -1,6 +1,7 @@
 package io.meridel.services.admin;
 
 import io.meridel.protocol.journal.JournalRecord;
+import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.membership.Readiness;
 import io.meridel.protocol.roster.Roster;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,12 +54,14 @@ public final class Administration implements ReplicatedStateMachine {
   private final Function<ConfigChange.Request, Operation> configChangeFactory;
   private final Supplier<Operation> diskAuditFactory;
   private final Context context;
+  private final Links links;
   private final RetirementRisk risk;
   private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
 
   public Administration(
       Context context,
       Roster roster,
+      Links links,
       ReplicatedConfig config,
       ConfigAnnouncer announcer,
       ConfigFetcher fetcher,
@@ -76,6 +80,7 @@ public final class Administration implements ReplicatedStateMachine {
     this.diskAuditFactory = diskAuditFactory;
     this.context = context;
     this.roster = roster;
+    this.links = links;
     this.config = config;
     this.announcer = announcer;
     this.fetcher = fetcher;
@@ -136,7 +141,8 @@ public final class Administration implements ReplicatedStateMachine {
   }
 
   @Override
-  public void onFrame(Peer sender, PeerFrame frame) {
+  public void onFrame(long senderId, PeerFrame frame) {
+    Peer sender = Objects.requireNonNull(links.find(senderId));
     switch (frame) {
       case AdminFrame.DrainQuery query -> sender.send(drain.answer(query));
       case SubscriptionFrame.CursorQuery query ->
@@ -147,8 +153,7 @@ public final class Administration implements ReplicatedStateMachine {
       case AdminFrame.ConfigPage page -> fetcher.onPage(sender, page);
       case AdminFrame.ConfigPush push -> fetcher.mergeEntries(push.entries());
       case AdminFrame.LossQuery query -> sender.send(lossResponder.answerQuery(query));
-      default ->
-          leasesById.values().forEach(lease -> lease.operation().onAnswer(sender.getId(), frame));
+      default -> leasesById.values().forEach(lease -> lease.operation().onAnswer(senderId, frame));
     }
   }
 
