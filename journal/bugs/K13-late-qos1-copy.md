@@ -32,6 +32,7 @@ One cut showed it at each of three servers: the first server submitted the run a
 
 - Its runs go to the stream of another server of the site, also at the site's sequencer. That server is a witness, so no claim passes while both are cut off, and otherwise it stores the run at once.
 - After any change of route, a run waits until a witness confirms the lease again. It is dropped, with no acknowledgement, if the session has a later claim.
+- The other server [rejects the runs that were sent before a claim](late-hold-of-a-cut-off-server.md).
 
 A prototype refused the runs at each failure of the route. It passed the test, but the client's resend would have a new id while a paused sequencer still had the first copy. Confirmed runs therefore keep their ids.
 

@@ -247,6 +247,7 @@ public final class NodeAssembly implements ReplicatedState {
                 budget,
                 admission,
                 publishing,
+                sequencer,
                 component,
                 barrier,
                 router,

@@ -9,6 +9,7 @@ import io.meridel.protocol.query.MessageRouter;
 import io.meridel.protocol.retention.Budget;
 import io.meridel.protocol.sequencing.Admission;
 import io.meridel.protocol.sequencing.Publishing;
+import io.meridel.protocol.sequencing.Sequencer;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.protocol.view.CurrentView;
@@ -37,6 +38,7 @@ record SessionWiring(
     Budget budget,
     Admission admission,
     Publishing publishing,
+    Sequencer sequencer,
     ComponentBarrier.Component component,
     ComponentBarrier barrier,
     MessageRouter router,
@@ -51,6 +53,11 @@ record SessionWiring(
   @Override
   public @Nullable RefusalReason findSendBlockReason() {
     return admission.findSendBlockReason();
+  }
+
+  @Override
+  public void fenceRuns(long owner) {
+    sequencer.fenceRuns(owner);
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class Peer {
   private DelayEstimator inboundDelay = new DelayEstimator();
   private final PathTimeouts timeouts = new PathTimeouts();
   private long connectedAt;
+  private long fencedAt;
 
   /** For each lane, until when a frame is presumed to be still arriving. */
   private final Map<Lane, Long> receivingUntil = new EnumMap<>(Lane.class);
@@ -165,6 +166,25 @@ public final class Peer {
 
   public long getPingReceivedAt() {
     return pingReceivedAt;
+  }
+
+  /** Returns when the peer sent its latest ping, on the peer's clock. */
+  public long getPingTimestamp() {
+    return peerSentMicros;
+  }
+
+  /** Makes {@link #isFenced} true for all frames that the peer has sent so far. */
+  public void fence() {
+    fencedAt = context.getNow();
+    schedulePing();
+  }
+
+  /**
+   * Returns whether a frame that echoes this server's ping of {@code echoMicros} may precede a
+   * {@link #fence} or a failure of the link. A connection can outlast both, and deliver it late.
+   */
+  public boolean isFenced(long echoMicros) {
+    return echoMicros <= Math.max(fencedAt, damping.getFailedAt());
   }
 
   public long getLiveSince() {

@@ -65,10 +65,15 @@ final class InboundRoute {
   /** Returns false once the route is closed. */
   boolean tick() {
     if (!closed && (writer.isClosed() || sender.getEpoch() != senderEpoch)) {
-      sender.send(new SequencingFrame.ForwardRejected(epoch));
-      close();
+      reject();
     }
     return !closed;
+  }
+
+  /** Closes the route, and tells the sender. */
+  void reject() {
+    sender.send(new SequencingFrame.ForwardRejected(epoch));
+    close();
   }
 
   void close() {

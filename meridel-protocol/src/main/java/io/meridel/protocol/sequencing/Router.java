@@ -118,6 +118,7 @@ final class Router {
               routerIndex,
               epoch,
               nextIndex++,
+              routerIndex == FENCED_INDEX ? remote.getPingTimestamp() : 0,
               changed,
               submission.run(),
               submission.controlRecords(),

@@ -110,7 +110,8 @@ public final class Sequencer {
     RouteKey key =
         new RouteKey(sender, Math.floorMod(forward.routerIndex(), Router.FENCED_INDEX + 1));
     InboundRoute route = routes.get(key);
-    if (forward.index() == 0) {
+    if (forward.index() == 0
+        && !(key.routerIndex() == Router.FENCED_INDEX && sender.isFenced(forward.echoMicros()))) {
       if (route != null) {
         route.close();
       }
@@ -119,6 +120,21 @@ public final class Sequencer {
     }
     if (route == null || !route.offer(forward)) {
       sender.send(new SequencingFrame.ForwardRejected(forward.epoch()));
+    }
+  }
+
+  /**
+   * Rejects the runs of fenced producers that {@code server} has sent so far, and that are not in a
+   * batch. It sends those again whose fence confirms them.
+   */
+  public void fenceRuns(long server) {
+    Peer sender = links.find(server);
+    if (sender != null) {
+      sender.fence();
+      InboundRoute route = routes.remove(new RouteKey(sender, Router.FENCED_INDEX));
+      if (route != null) {
+        route.reject();
+      }
     }
   }
 

@@ -101,6 +101,9 @@ final class FakeSessionEnvironment implements SessionEnvironment {
   }
 
   @Override
+  public void fenceRuns(long owner) {}
+
+  @Override
   public boolean hasRecentPause() {
     return false;
   }

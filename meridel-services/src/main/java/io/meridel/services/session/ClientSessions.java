@@ -235,7 +235,7 @@ public final class ClientSessions implements ReplicatedStateMachine, SessionStor
         }
         case SessionUpdate.Revocation revocation ->
             leases.revokeBelow(revocation.key(), revocation.epoch());
-        case Claim claim -> observeEpoch(claim.key(), claim.epoch());
+        case Claim claim -> applyClaim(claim);
         case SessionUpdate.HandoverClaim claim -> observeEpoch(claim.key(), claim.epoch());
         case State state -> applyState(state);
         case SessionUpdate.WallClockState state -> applyState(state.toState());
@@ -328,6 +328,17 @@ public final class ClientSessions implements ReplicatedStateMachine, SessionStor
     rounds.runCycle();
     deliveryRounds.runCycle();
     writer.flush();
+  }
+
+  /** A takeover without the owner needs this server's answer, and no run may be stored after it. */
+  private void applyClaim(Claim claim) {
+    State state = table.find(claim.key());
+    if (state != null
+        && state.status() == SessionStatus.ATTACHED
+        && state.epoch() < claim.epoch()) {
+      environment.fenceRuns(state.owner());
+    }
+    observeEpoch(claim.key(), claim.epoch());
   }
 
   private void applyState(State state) {

@@ -46,6 +46,9 @@ public interface SessionEnvironment {
 
   void storeLocalValue(String key, String value);
 
+  /** Rejects the sessions' runs that {@code owner} has sent here, unless they are in a batch. */
+  void fenceRuns(long owner);
+
   /** Returns whether a pause of this process has just ended. */
   boolean hasRecentPause();
 

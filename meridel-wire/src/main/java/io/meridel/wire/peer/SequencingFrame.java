@@ -14,6 +14,8 @@ public sealed interface SequencingFrame extends PeerFrame {
    * One run from an accepting server to a sequencer. Indexes are consecutive from 0 in an epoch.
    *
    * @param routerIndex which of the sender's routes this is; a new epoch replaces only that one
+   * @param echoMicros on the route of fenced producers, the timestamp of the sequencer's latest
+   *     ping, which this frame follows; otherwise 0
    * @param dependencies those of this run and the epoch's later runs; empty if unchanged
    */
   @Tag(13)
@@ -21,6 +23,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       int routerIndex,
       long epoch,
       long index,
+      long echoMicros,
       Frontier dependencies,
       ProducerRun run,
       List<ControlRecord> controlRecords,
