@@ -1,19 +1,15 @@
 package io.meridel.mqtt;
 
 import io.meridel.mqtt.ExchangeWindow.Exchange;
-import io.meridel.mqtt.StoredSession.Origin;
 import io.meridel.protocol.Subscription;
 import io.meridel.protocol.Subscription.Start;
-import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.CursorLease;
 import io.meridel.server.session.Delivery;
 import io.meridel.server.session.SessionException;
 import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.Subscriber;
-import io.meridel.server.session.Tasks;
 import io.meridel.services.durable.SessionPins;
-import io.meridel.services.session.HolderQueries;
 import io.meridel.services.session.ReadPosition.RemovedFilters;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
@@ -28,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +37,6 @@ final class SessionReader implements Subscriber.Sink {
   private static final String TRIMMED_HISTORY = "trimmed history";
   private static final TopicSubscriptions.Match NO_MATCH =
       new TopicSubscriptions.Match(0, false, List.of());
-  private static final int MAX_RETAINED_PER_TASK = 256;
 
   /** The session's end of the reader. */
   interface Listener {
@@ -66,11 +60,11 @@ final class SessionReader implements Subscriber.Sink {
   /** Covers the unsent messages, which precede the subscriber's cursor and may be read again. */
   private final CursorLease lease;
 
-  private final RetainedLoader loader;
-  private final RetainedReplays replays;
-  private final LateValueGate lateValues;
+  private final RetainedSender retained;
   private final LossReports losses = new LossReports();
   private final HiddenProgress hiddenProgress;
+  private final ReaderQueries queries;
+  private final ExchangeRereader rereader;
 
   private TopicSubscriptions subscriptions = new TopicSubscriptions();
 
@@ -83,12 +77,6 @@ final class SessionReader implements Subscriber.Sink {
 
   /** Whether the client has asked for cursors, and has none since. */
   private boolean progressDue;
-
-  /** The cursor for resent messages. The client has all matching messages that it covers. */
-  private Frontier resendCursor = Frontier.EMPTY;
-
-  /** Whether rereading has passed a message that the client may lack, which fixes that cursor. */
-  private boolean resendOrderDiffers;
 
   /** See {@link io.meridel.services.session.ReadPosition#generation}. */
   private long positionGeneration = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -126,17 +114,12 @@ final class SessionReader implements Subscriber.Sink {
     this.listener = listener;
     this.hiddenProgress = new HiddenProgress(request.keepAliveSeconds(), System.nanoTime());
     this.lease = new CursorLease(services, executor, this, this::findLaggingCursor);
-    this.loader =
-        new RetainedLoader(services, task -> Tasks.post(executor, task), listener::onReadFailure);
-    this.replays =
-        new RetainedReplays(
-            services.getConfig().clusterId(),
-            server.retainedReferences,
-            value -> listener.isOwnMessage(value.origin().stream(), value.id()));
-    this.lateValues = new LateValueGate(services.getLoop(), executor, replays, this::resumeIfOpen);
     this.window = new ExchangeWindow(server.exchangeBytes, recorder.isPersistent());
     this.flow =
         new OutboundFlow(writer, recorder, memory, window, losses, request, this::resumeIfOpen);
+    this.retained = new RetainedSender(server, executor, flow, listener, this::resumeIfOpen);
+    this.queries = new ReaderQueries(services.getLoop(), executor, recorder);
+    this.rereader = new ExchangeRereader(services.getConfig().clusterId(), flow);
   }
 
   void restore(StoredSession stored, TopicSubscriptions storedSubscriptions) {
@@ -144,12 +127,7 @@ final class SessionReader implements Subscriber.Sink {
     subscriptions = storedSubscriptions;
     requiresRecords = recorder.isPersistent() && subscriptions.hasQos2();
     positionGeneration = stored.positionGeneration();
-    start =
-        switch (stored.position().origin()) {
-          case LATEST -> new Start.Latest();
-          case EARLIEST -> new Start.Earliest();
-          case CURSOR -> new Start.After(stored.position().cursor());
-        };
+    start = stored.position().toStart();
     stored.position().losses().forEach(losses::add);
     losses.setAcknowledgementRequired(subscriptions.hasQosAboveZero());
     window.restore(stored.window(), stored.removedFilters(), subscriptions.listStoredFilters());
@@ -168,7 +146,7 @@ final class SessionReader implements Subscriber.Sink {
               ? List.of(SubjectFilter.parse("#"))
               : subscriptions.getFilters());
       rereading = true;
-      resendCursor = first.cursor;
+      rereader.start(first.cursor);
       resolveLatest();
     }
     sendRetained(subscriptions.selectAwaitingRetained(), subscriptions);
@@ -182,19 +160,11 @@ final class SessionReader implements Subscriber.Sink {
     closeSubscriber();
     lease.releaseLease();
     flow.close();
-    loader.cancel();
-    replays.clear();
+    retained.cancel();
   }
 
   StoredSession.Position capturePosition() {
-    return switch (findPosition()) {
-      case Start.Latest _ ->
-          new StoredSession.Position(Origin.LATEST, Frontier.EMPTY, losses.list());
-      case Start.Earliest _ ->
-          new StoredSession.Position(Origin.EARLIEST, Frontier.EMPTY, losses.list());
-      case Start.After after ->
-          new StoredSession.Position(Origin.CURSOR, after.cursor(), losses.list());
-    };
+    return StoredSession.Position.of(findPosition(), losses.list());
   }
 
   long getPositionGeneration() {
@@ -256,7 +226,7 @@ final class SessionReader implements Subscriber.Sink {
                 ? isUnsubscribed(message.getContent().subject())
                 : match(message.getStream(), message.getContent()) == null);
     if (removesFilter) {
-      replays.removeTopics(this::isUnsubscribed);
+      retained.replays.removeTopics(this::isUnsubscribed);
     }
   }
 
@@ -282,7 +252,7 @@ final class SessionReader implements Subscriber.Sink {
         () -> {
           awaitedPositionCount--;
           if (!closed && !positionRequested) {
-            loader.load(
+            retained.loader.load(
                 filters.getFilters(),
                 findPosition() instanceof Start.After after ? after.cursor() : null,
                 values -> startReplay(filters, previous, values));
@@ -294,7 +264,7 @@ final class SessionReader implements Subscriber.Sink {
   void runWhenLoaded(Runnable action) {
     runWhenPositioned(
         () ->
-            loader.runWhenIdle(
+            retained.loader.runWhenIdle(
                 () -> {
                   completeReplays();
                   action.run();
@@ -310,7 +280,7 @@ final class SessionReader implements Subscriber.Sink {
   /** Notes that the client has published a retained message on {@code topic}. */
   void markReplaced(String topic) {
     if (subscriptions.isAwaitingRetained()) {
-      replays.markReplaced(topic);
+      retained.replays.markReplaced(topic);
     }
   }
 
@@ -328,25 +298,15 @@ final class SessionReader implements Subscriber.Sink {
     if (!isIdle() || !(findPosition() instanceof Start.After position)) {
       return;
     }
-    var _ =
-        services
-            .getLoop()
-            .call(
-                node -> {
-                  Subscription probe = node.openSubscription(position, false);
-                  Frontier cursor = probe.poll() == null ? probe.getCursor() : position.cursor();
-                  probe.close();
-                  return new Start.After(cursor);
-                })
-            .thenAcceptAsync(
-                advanced -> {
-                  if (isIdle() && findPosition().equals(position) && !advanced.equals(position)) {
-                    suspend();
-                    start = advanced;
-                    resume();
-                  }
-                },
-                executor);
+    queries.skipControlRecords(
+        position,
+        advanced -> {
+          if (isIdle() && findPosition().equals(position) && !advanced.equals(position)) {
+            suspend();
+            start = advanced;
+            resume();
+          }
+        });
   }
 
   /** Stops or continues sending. */
@@ -373,7 +333,9 @@ final class SessionReader implements Subscriber.Sink {
       if (rereading && !flow.hasUnread()) {
         closeSubscriber();
       }
-      sendEarlyValues();
+      if (!rereading) {
+        retained.sendEarlyValues(this::findPosition);
+      }
       completeReplays();
       if (progressDue
           && !subscriptions.isAwaitingRetained()
@@ -442,12 +404,12 @@ final class SessionReader implements Subscriber.Sink {
 
   @Override
   public boolean isReady() {
-    return !failed && flow.isReady() && (rereading || !(loader.isLoading() || replays.hasEarly()));
+    return !failed && flow.isReady() && (rereading || !retained.isBlockingLog());
   }
 
   @Override
   public boolean isReadyFor(Delivery next) {
-    return isReady() && (rereading || lateValues.tryPass(next));
+    return isReady() && (rereading || retained.tryPass(next));
   }
 
   @Override
@@ -487,28 +449,12 @@ final class SessionReader implements Subscriber.Sink {
     long clusterId = services.getConfig().clusterId();
     long stream = selection.range().stream();
     TopicSubscriptions.Match match = match(stream, message);
-    Exchange exchange = rereading ? flow.findUnread(message.id()) : null;
-    if (exchange != null) {
-      TopicSubscriptions.Match original =
-          new TopicSubscriptions.Match(
-              exchange.qos,
-              match != null && match.retainAsPublished(),
-              match == null ? List.of() : match.identifiers());
-      OutboundMessage resent = new OutboundMessage(clusterId, selection, message, original);
-
-      resendOrderDiffers |= !flow.isFirstUnread(exchange);
-      resendCursor = resendOrderDiffers ? resendCursor : resent.computeCursorAfter();
-      resent.setCursor(resendCursor);
-      flow.addReread(resent);
-    } else if (rereading) {
-      boolean sent =
-          start instanceof Start.After after
-              && after.cursor().get(stream) >= message.streamSequence();
-      resendOrderDiffers |= match != null && !sent;
-    } else if (match != null || !replays.isEmpty()) {
+    if (rereading) {
+      rereader.addMessage(selection, message, match, start);
+    } else if (match != null || !retained.replays.isEmpty()) {
       OutboundMessage outbound =
           new OutboundMessage(clusterId, selection, message, match != null ? match : NO_MATCH);
-      if (replays.passLate(outbound, flow::add) && match != null) {
+      if (retained.replays.passLate(outbound, flow::add) && match != null) {
         flow.add(outbound);
       }
     }
@@ -518,14 +464,13 @@ final class SessionReader implements Subscriber.Sink {
       TopicSubscriptions filters, TopicSubscriptions previous, RetainedValues values) {
     if (values.size() > 0) {
       try {
-        replays.add(filters, previous, values);
-        lateValues.reset();
+        retained.addReplay(filters, previous, values);
       } catch (SessionException e) {
         listener.onReadFailure(e);
         return;
       }
       if (!subscriptions.hasAllFilters(filters)) {
-        replays.removeTopics(this::isUnsubscribed);
+        retained.replays.removeTopics(this::isUnsubscribed);
       }
     }
     // The subscriber may have passed a late value before it had the filter.
@@ -536,22 +481,6 @@ final class SessionReader implements Subscriber.Sink {
     resume();
   }
 
-  private void sendEarlyValues() {
-    for (int count = 0;
-        !rereading && !loader.isLoading() && replays.hasEarly() && flow.isReady();
-        count++) {
-      if (count == MAX_RETAINED_PER_TASK) {
-        Tasks.post(executor, this::resumeIfOpen);
-        return;
-      }
-      OutboundMessage value = replays.pollEarly(((Start.After) findPosition()).cursor());
-      if (value != null) {
-        flow.add(value);
-        flow.sendMessages();
-      }
-    }
-  }
-
   private boolean isIdle() {
     return !closed
         && subscriber != null
@@ -559,7 +488,7 @@ final class SessionReader implements Subscriber.Sink {
         && flow.peekUnsent() == null
         && positionWaiters.isEmpty()
         && !subscriptions.isAwaitingRetained()
-        && replays.isEmpty();
+        && retained.replays.isEmpty();
   }
 
   private void resumeIfOpen() {
@@ -570,17 +499,15 @@ final class SessionReader implements Subscriber.Sink {
 
   /** Until this, a resumed session sends the retained messages of the marked filters again. */
   private void completeReplays() {
-    if ((subscriptions.isAwaitingRetained() || !replays.isEmpty())
+    if ((subscriptions.isAwaitingRetained() || !retained.replays.isEmpty())
         && !closed
         && awaitedPositionCount == 0
-        && !loader.isLoading()
-        && replays.isExhausted()
-        && !flow.hasUnfinishedStateMessage()) {
+        && retained.isComplete()) {
       subscriptions = subscriptions.copyWithoutAwaitingRetained();
-      if (!replays.isEmpty()) {
+      if (!retained.replays.isEmpty()) {
         recorder.runWhenStored(() -> {});
       }
-      replays.clear();
+      retained.replays.clear();
     }
   }
 
@@ -593,8 +520,7 @@ final class SessionReader implements Subscriber.Sink {
     markSubscriptionChanged();
     lease.releaseLease();
     start = position;
-    replays.clear();
-    loader.cancel();
+    retained.cancel();
   }
 
   /** Returns the cursor after which the session needs messages, or null if it has none. */
@@ -618,28 +544,11 @@ final class SessionReader implements Subscriber.Sink {
       listener.onReadFailure(cause);
       return;
     }
-    long generation = positionGeneration;
-    Consumer<HolderQueries.Result> callback =
-        others -> Tasks.post(executor, () -> listener.onReadFailure(selectError(cause, others)));
-    NodeLoop loop = services.getLoop();
-    loop.execute(
-        () ->
-            loop.getNode()
-                .getSessions()
-                .getHolderQueries()
-                .findHolders(recorder.getKey(), generation, cursor, callback));
-  }
-
-  /**
-   * An {@link MqttException} ends only the connection. A client that has given its own cursor gets
-   * the usual code, and waits for no absent server.
-   */
-  private RuntimeException selectError(SessionException trimmed, HolderQueries.Result others) {
-    if (positionRequested ? others.holders().isEmpty() : others.isEmpty()) {
-      return trimmed;
-    }
-    ErrorCode code = positionRequested ? ErrorCode.CURSOR_TRIMMED : ErrorCode.UNAVAILABLE;
-    return MqttException.fromFailure(new SessionException(code, others.describeRemedy()));
+    queries.findHolders(
+        positionGeneration,
+        cursor,
+        others ->
+            listener.onReadFailure(ReaderQueries.selectError(cause, others, positionRequested)));
   }
 
   private void markSubscriptionChanged() {
@@ -657,17 +566,13 @@ final class SessionReader implements Subscriber.Sink {
       return;
     }
     pendingStartCount++;
-    var _ =
-        services
-            .getLoop()
-            .call(node -> node.getSessions().getHistory().addFilters(recorder.getKey(), filters))
-            .thenAcceptAsync(
-                filterStart -> {
-                  pendingStartCount--;
-                  subscriptions = subscriptions.copyWithStart(filters, filterStart);
-                  notifyPositionWaiters();
-                },
-                executor);
+    queries.addFilters(
+        filters,
+        filterStart -> {
+          pendingStartCount--;
+          subscriptions = subscriptions.copyWithStart(filters, filterStart);
+          notifyPositionWaiters();
+        });
   }
 
   /**
@@ -681,25 +586,14 @@ final class SessionReader implements Subscriber.Sink {
       return;
     }
     pendingResolutionCount++;
-    var _ =
-        services
-            .getLoop()
-            .call(
-                node -> {
-                  Subscription latest = node.openSubscription(requested, false);
-                  Frontier cursor = latest.getCursor();
-                  latest.close();
-                  return cursor;
-                })
-            .thenAcceptAsync(
-                cursor -> {
-                  pendingResolutionCount--;
-                  if (start == requested && (rereading || subscriber == null)) {
-                    start = new Start.After(cursor);
-                  }
-                  notifyPositionWaiters();
-                },
-                executor);
+    queries.findLatestCursor(
+        cursor -> {
+          pendingResolutionCount--;
+          if (start == requested && (rereading || subscriber == null)) {
+            start = new Start.After(cursor);
+          }
+          notifyPositionWaiters();
+        });
   }
 
   private void sendProgress(Frontier cursor) {

@@ -1,5 +1,6 @@
 package io.meridel.mqtt;
 
+import io.meridel.protocol.Subscription.Start;
 import io.meridel.services.session.ReadPosition;
 import io.meridel.services.session.ReadPosition.RemovedFilters;
 import io.meridel.services.session.SessionLease;
@@ -83,7 +84,23 @@ record StoredSession(
    * @param cursor valid for {@link Origin#CURSOR}
    * @param losses the values of {@code meridel-lost} for the next message
    */
-  record Position(Origin origin, Frontier cursor, List<String> losses) {}
+  record Position(Origin origin, Frontier cursor, List<String> losses) {
+    static Position of(Start start, List<String> losses) {
+      return switch (start) {
+        case Start.Latest _ -> new Position(Origin.LATEST, Frontier.EMPTY, losses);
+        case Start.Earliest _ -> new Position(Origin.EARLIEST, Frontier.EMPTY, losses);
+        case Start.After after -> new Position(Origin.CURSOR, after.cursor(), losses);
+      };
+    }
+
+    Start toStart() {
+      return switch (origin) {
+        case LATEST -> new Start.Latest();
+        case EARLIEST -> new Start.Earliest();
+        case CURSOR -> new Start.After(cursor);
+      };
+    }
+  }
 
   /** A session has no cursor while it has no filter. */
   enum Origin {

@@ -3,47 +3,43 @@ package io.meridel.services.session;
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.Timing;
-import io.meridel.services.session.SessionUpdate.State;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The leases of this server's connections: decides their claims and tracks their writes. */
+/** The leases of this server's connections, by key, and the parts that they share. */
 final class LocalLeases {
 
   private record StoredWrite(SessionKey key, Frontier token) {}
 
-  private final Context context;
-  private final Roster roster;
-  private final SessionEnvironment environment;
-  private final SessionTable table;
-  private final SessionWriter writer;
-  private final QuorumRounds rounds;
-  private final QuorumRounds deliveryRounds;
-  private final WitnessSelector witnesses;
-  private final MergeBarrier mergeBarrier;
-  private final ClientPresence presence;
-  private final Wills wills;
-  private final PublishGates gates;
-  private final HolderQueries holderQueries;
-  private final Function<SessionKey, @Nullable ReadPosition> positions;
+  final Context context;
+  final Roster roster;
+  final SessionEnvironment environment;
+  final SessionTable table;
+  final SessionWriter writer;
+  final QuorumRounds rounds;
+  final QuorumRounds deliveryRounds;
+  final WitnessSelector witnesses;
+  final MergeBarrier mergeBarrier;
+  final ClientPresence presence;
+  final Wills wills;
+  final PublishGates gates;
+  final HolderQueries holderQueries;
+  final Function<SessionKey, @Nullable ReadPosition> positions;
   private final Consumer<SessionKey> onWritingEnded;
-  private final Map<SessionKey, List<Lease>> leasesByKey = new HashMap<>();
-  private final ArrayDeque<Lease> unannounced = new ArrayDeque<>();
-  private final Set<Lease> undecided = new LinkedHashSet<>();
-  private final Set<Lease> unwitnessed = new LinkedHashSet<>();
+  private final Map<SessionKey, List<LocalLease>> leasesByKey = new HashMap<>();
+  private final ArrayDeque<LocalLease> unannounced = new ArrayDeque<>();
+  private final Set<LocalLease> undecided = new LinkedHashSet<>();
+  private final Set<LocalLease> unwitnessed = new LinkedHashSet<>();
 
   /** For each key, the leases that have writes to come or that the table lacks. */
   private final Map<SessionKey, Integer> writerCounts = new HashMap<>();
@@ -94,7 +90,7 @@ final class LocalLeases {
     if (lastVersion == 0) {
       lastVersion = context.getRandom().nextLong(1, 1L << 48);
     }
-    Lease lease = new Lease(request, epoch, listener);
+    LocalLease lease = new LocalLease(this, request, epoch, listener);
     lease.start();
     return lease;
   }
@@ -106,17 +102,17 @@ final class LocalLeases {
 
   void apply(SessionUpdate.Attempt attempt) {
     wills.getAttempts().add(attempt);
-    forEachLeaseBelow(attempt.key(), attempt.epoch(), lease -> lease.gate.update());
+    forEachLeaseBelow(attempt.key(), attempt.epoch(), lease -> lease.getGate().update());
   }
 
   void apply(SessionUpdate.Outcome outcome) {
     apply(outcome, true);
   }
 
-  private void apply(SessionUpdate.Outcome outcome, boolean delivered) {
+  void apply(SessionUpdate.Outcome outcome, boolean delivered) {
     wills.apply(outcome, delivered);
     if (outcome.accepted()) {
-      forEachLeaseBelow(outcome.key(), outcome.epoch(), lease -> lease.gate.supersede());
+      forEachLeaseBelow(outcome.key(), outcome.epoch(), lease -> lease.getGate().supersede());
       revokeBelow(outcome.key(), outcome.epoch());
     }
   }
@@ -125,9 +121,9 @@ final class LocalLeases {
     leasesByKey.getOrDefault(key, List.of()).forEach(lease -> lease.revokeIfBelow(epoch));
   }
 
-  private void forEachLeaseBelow(SessionKey key, long epoch, Consumer<Lease> action) {
+  private void forEachLeaseBelow(SessionKey key, long epoch, Consumer<LocalLease> action) {
     leasesByKey.getOrDefault(key, List.of()).stream()
-        .filter(lease -> lease.epoch < epoch)
+        .filter(lease -> lease.isBelow(epoch))
         .forEach(action);
   }
 
@@ -136,14 +132,12 @@ final class LocalLeases {
   }
 
   void reportOutdatedCursor(SessionKey key) {
-    leasesByKey.getOrDefault(key, List.of()).stream()
-        .filter(lease -> lease.attached && !lease.ended)
-        .forEach(lease -> lease.listener.onCursorOutdated());
+    leasesByKey.getOrDefault(key, List.of()).forEach(LocalLease::reportOutdatedCursor);
   }
 
   /** Ends all connections of a draining server. */
   void evictAll() {
-    leasesByKey.values().forEach(leases -> leases.forEach(Lease::evict));
+    leasesByKey.values().forEach(leases -> leases.forEach(LocalLease::evict));
   }
 
   int countClients() {
@@ -154,7 +148,7 @@ final class LocalLeases {
   void fencePersistentBelow(long epoch) {
     leasesByKey.values().stream()
         .flatMap(List::stream)
-        .filter(lease -> lease.request.persistent())
+        .filter(LocalLease::isPersistent)
         .forEach(lease -> lease.fenceIfBelow(epoch));
   }
 
@@ -168,7 +162,7 @@ final class LocalLeases {
       unannounced.remove().announce();
     }
     gates.tick();
-    undecided.removeIf(Lease::tryDecide);
+    undecided.removeIf(LocalLease::tryDecide);
     RefusalReason blockReason = environment.findSendBlockReason();
     if (blockReason != null && context.getAge(checkedAtMicros) >= Timing.REFRESH_INTERVAL_MICROS) {
       checkedAtMicros = context.getNow();
@@ -177,558 +171,45 @@ final class LocalLeases {
           .forEach(leases -> leases.forEach(lease -> lease.failIfStalled(blockReason)));
     }
     if (!unwitnessed.isEmpty() && witnesses.canReachWitness()) {
-      unwitnessed.forEach(Lease::addWitnesses);
+      unwitnessed.forEach(LocalLease::addWitnesses);
       unwitnessed.clear();
     }
   }
 
-  private void changeWriterCount(SessionKey key, int change) {
-    if (writerCounts.merge(key, change, (count, _) -> count + change == 0 ? null : count + change)
-        == null) {
-      onWritingEnded.accept(key);
+  void add(LocalLease lease) {
+    leasesByKey.computeIfAbsent(lease.getKey(), _ -> new ArrayList<>(1)).add(lease);
+    unannounced.add(lease);
+    undecided.add(lease);
+  }
+
+  void remove(LocalLease lease) {
+    undecided.remove(lease);
+    leasesByKey.computeIfPresent(
+        lease.getKey(), (_, leases) -> leases.remove(lease) && leases.isEmpty() ? null : leases);
+  }
+
+  /** An awaiting lease adds its witnesses as soon as one is in reach. */
+  void setAwaitingWitnesses(LocalLease lease, boolean awaiting) {
+    if (awaiting) {
+      unwitnessed.add(lease);
+    } else {
+      unwitnessed.remove(lease);
     }
   }
 
-  private final class Lease implements SessionLease {
-    private final Request request;
-    private final SessionKey key;
-    private final String account;
-    private final long epoch;
-    private final Listener listener;
-    private final long startedAtMicros = context.getNow();
+  long allocateVersion() {
+    return ++lastVersion;
+  }
 
-    /** Shows that a claim can succeed, before any record ends the session's connection. */
-    private final QuorumCheck probe = new QuorumCheck();
+  /** Counts one writer of {@code key} less once {@code token} is delivered. */
+  void endWritingAtDelivery(SessionKey key, Frontier token) {
+    undeliveredWrites.add(new StoredWrite(key, token));
+  }
 
-    private final QuorumCheck claimCheck = new QuorumCheck();
-    private final PublishGates.Gate gate;
-
-    /** Whether the attempt is stored, or need not be. */
-    private boolean announced;
-
-    /** Whether the attempt has a record, which one of its outcome must follow. */
-    private boolean outcomeRequired;
-
-    private boolean historyChecked;
-    private boolean searchingHolders;
-    private boolean outcomeReported;
-    private boolean revocationPublished;
-    private boolean claimPublished;
-    private @Nullable Frontier claimToken;
-    private SessionContent content = SessionContent.createEmpty(0);
-    private MergeBarrier.@Nullable Check mergeCheck;
-    private @Nullable Restored restored;
-    private boolean writing;
-
-    /** Whether the claim is granted, although the listener may not know yet. */
-    private boolean present;
-
-    private boolean presenceRecorded;
-    private byte @Nullable [] unstoredWill;
-    private Wills.@Nullable Will will;
-
-    /** Whether a whole attached state has been written, to which later writes can refer. */
-    private boolean attached;
-
-    /** All that must confirm a write. The last is this lease's own. */
-    private List<Quorum> quorums = List.of();
-
-    private int unstoredCount;
-    private long writeStartedAtMicros;
-    private int unconfirmedCount;
-    private Frontier lastToken = Frontier.EMPTY;
-
-    /** Whether the lease is refused, revoked or closed. */
-    private boolean ended;
-
-    /** Whether a later claim or write is delivered, or the lease is closed. */
-    private boolean fenced;
-
-    private boolean writeFailed;
-
-    Lease(Request request, long epoch, Listener listener) {
-      this.request = request;
-      this.key = request.key();
-      this.account = request.mayPublish() ? SessionWriter.PUBLISHER_ACCOUNT : key.user();
-      this.epoch = epoch;
-      this.listener = listener;
-      gate = gates.createGate(request, epoch, listener::onSuperseded);
-    }
-
-    /** A server that cannot store records still serves the connections that need none. */
-    void start() {
-      RefusalReason sendBlockReason = environment.findSendBlockReason();
-      RefusalReason blockReason = findRecordBlockReason();
-      if (sendBlockReason == RefusalReason.DRAINING || sendBlockReason == RefusalReason.RETIRED) {
-        listener.onRefused(sendBlockReason, "");
-      } else if (blockReason != null && needsRecords()) {
-        listener.onRefused(blockReason, "a persistent session cannot be stored");
-      } else {
-        leasesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(this);
-        unannounced.add(this);
-        undecided.add(this);
-        mergeCheck = mergeBarrier.startCheck(request);
-      }
-    }
-
-    /** A due will sees this record, or else the barrier of the claim sees the will. */
-    void announce() {
-      if (ended) {
-        return;
-      }
-      SessionUpdate.Attempt attempt = new SessionUpdate.Attempt(key, epoch);
-      apply(attempt);
-      announced = request.keyGenerated() || (findRecordBlockReason() != null && !needsRecords());
-      if (!announced) {
-        announced = environment.findSendBlockReason() != null && !needsRecords();
-        outcomeRequired = true;
-        writer.add(account, attempt, _ -> announced = true);
-      }
-    }
-
-    private boolean needsRecords() {
-      return request.persistent() || findResumable() != null;
-    }
-
-    private @Nullable RefusalReason findRecordBlockReason() {
-      if (environment.findSendBlockReason() == RefusalReason.NO_SECOND_SERVER) {
-        return RefusalReason.NO_SECOND_SERVER;
-      }
-      return writer.canWrite(account) ? null : RefusalReason.BUDGET_FULL;
-    }
-
-    /** Returns true once the listener has the outcome of the claim. */
-    boolean tryDecide() {
-      if (ended) {
-        return true;
-      }
-      State state = findResumable();
-      MergeBarrier.Check check = Objects.requireNonNull(mergeCheck);
-      if (!present && tryPassChecks(check, state)) {
-        if (request.persistent() && !isStored() && !table.hasSpace(key.user(), true)) {
-          ended = true;
-          listener.onQuotaExceeded();
-          return true;
-        }
-        revokeBelow(key, epoch);
-        if (!isWriting(key) && (state == null || tryInherit(state))) {
-          grant(state);
-        }
-      }
-      if (present
-          && ((presenceRecorded && unstoredCount == 0 && unstoredWill == null)
-              || !canStoreRecords())) {
-        listener.onGranted(restored);
-        return true;
-      }
-      boolean failed = !present && state == null && check.hasTimedOut();
-      if (!failed && context.getAge(startedAtMicros) < Timing.REQUEST_TIMEOUT_MICROS) {
-        return false;
-      }
-      refuse(state);
-      return true;
-    }
-
-    /** Until this returns true, the lease has no effect on a session or its connection. */
-    private boolean tryPassChecks(MergeBarrier.Check check, @Nullable State state) {
-      // Each makes progress only when it is called.
-      boolean hasQuorum = !request.persistent() || trySelectQuorum();
-      boolean passed = check.tryPass(state);
-      boolean reachable =
-          state == null || claimPublished || probe.tryConfirm(state, Frontier.EMPTY);
-      return announced && hasQuorum && passed && reachable && (state == null || tryCheckHistory());
-    }
-
-    /** A session whose messages no server has is granted, so that its reader reports the loss. */
-    private boolean tryCheckHistory() {
-      if (!historyChecked) {
-        historyChecked = true;
-        ReadPosition position =
-            request.seeks() || table.isExpired(key) ? null : positions.apply(key);
-        if (position != null && !holderQueries.isHolder(key, position)) {
-          searchingHolders = true;
-          holderQueries.findHolders(key, position.generation(), position.cursor(), this::endSearch);
-        }
-      }
-      return !searchingHolders;
-    }
-
-    private void endSearch(HolderQueries.Result others) {
-      searchingHolders = false;
-      if (!ended && !others.isEmpty()) {
-        ended = true;
-        listener.onHistoryMissing(others);
-      }
-    }
-
-    void failIfStalled(RefusalReason reason) {
-      if (attached
-          && unstoredCount > 0
-          && context.getAge(writeStartedAtMicros) > Timing.REQUEST_TIMEOUT_MICROS) {
-        failWrite(reason);
-      }
-    }
-
-    private void failWrite(RefusalReason reason) {
-      if (!writeFailed) {
-        writeFailed = true;
-        listener.onWriteFailed(reason, "the session cannot be stored");
-      }
-    }
-
-    void revokeIfBelow(long laterEpoch) {
-      if (epoch < laterEpoch && !ended) {
-        ended = true;
-        gate.startHandover();
-        listener.onRevoked();
-      }
-    }
-
-    void evict() {
-      if (!ended) {
-        ended = true;
-        listener.onRefused(RefusalReason.DRAINING, "this server is being retired");
-      }
-    }
-
-    void fenceIfBelow(long laterEpoch) {
-      if (epoch < laterEpoch && !fenced) {
-        gate.supersede();
-        revokeIfBelow(laterEpoch);
-        fenced = true;
-        if (unconfirmedCount > 0) {
-          listener.onSuperseded();
-        }
-      }
-    }
-
-    @Override
-    public boolean write(SessionStatus status, SessionContent written, LongConsumer onStored) {
-      SessionContent merged = written.mergeWith(content);
-      if (status != SessionStatus.ENDED
-          && merged.computeBytes() > content.computeBytes()
-          && !table.hasSpace(key.user(), false)) {
-        return false;
-      }
-      long version = ++lastVersion;
-      boolean first = !attached;
-      addUpdate(
-          createUpdate(status, written, version),
-          token -> {
-            if (status != SessionStatus.ATTACHED) {
-              onStored.accept(version);
-              return;
-            }
-            if (writer.isOverdue(account)) {
-              failWrite(RefusalReason.BUDGET_FULL);
-              return;
-            }
-            confirmOwnership(
-                token,
-                () -> {
-                  if (first) {
-                    completeAttachment();
-                  }
-                  onStored.accept(version);
-                });
-          });
-      attached = status == SessionStatus.ATTACHED;
-      content = merged;
-      return true;
-    }
-
-    @Override
-    public void confirmOwnership(Frontier token, Runnable action) {
-      confirmWith(rounds, token, action);
-    }
-
-    @Override
-    public void confirmDeliveries(Runnable action) {
-      confirmWith(deliveryRounds, Frontier.EMPTY, action);
-    }
-
-    @Override
-    public void confirmRoute(Consumer<Boolean> onResult) {
-      rounds.confirm(
-          quorums,
-          Frontier.EMPTY,
-          () -> false,
-          confirmed -> {
-            if (fenced || confirmed || environment.findSendBlockReason() == null) {
-              onResult.accept(!fenced);
-            } else {
-              confirmRoute(onResult);
-            }
-          });
-    }
-
-    private void confirmWith(QuorumRounds source, Frontier token, Runnable action) {
-      if (fenced) {
-        listener.onSuperseded();
-        return;
-      }
-      unconfirmedCount++;
-      source.confirm(
-          quorums,
-          token,
-          () -> fenced,
-          confirmed -> {
-            unconfirmedCount--;
-            if (confirmed) {
-              action.run();
-            } else {
-              listener.onWriteFailed(
-                  RefusalReason.NO_SECOND_SERVER, "no witness of this server is reachable");
-            }
-          });
-    }
-
-    @Override
-    public boolean isCurrent(long monotonicMicros) {
-      return gate.isOpen(context.toNodeTime(monotonicMicros));
-    }
-
-    @Override
-    public void confirmCurrent(long monotonicMicros, Runnable action) {
-      gate.runWhenOpen(context.toNodeTime(monotonicMicros), action);
-    }
-
-    @Override
-    public void accept() {
-      reportOutcome(true);
-    }
-
-    private void reportOutcome(boolean accepted) {
-      if (outcomeReported) {
-        return;
-      }
-      outcomeReported = true;
-      SessionUpdate.Outcome outcome = new SessionUpdate.Outcome(key, epoch, accepted);
-      if (outcomeRequired) {
-        writer.add(account, outcome, _ -> {});
-      }
-      apply(outcome, false);
-    }
-
-    @Override
-    public void release() {
-      unwitnessed.remove(this);
-      if (writing) {
-        writing = false;
-        endWritingIfDone();
-      }
-    }
-
-    @Override
-    public void setWill(byte[] willContent) {
-      unstoredWill = willContent;
-    }
-
-    @Override
-    public Wills.@Nullable Will takeWill() {
-      Wills.Will taken = will;
-      will = null;
-      return taken;
-    }
-
-    @Override
-    public void close() {
-      if (will != null) {
-        will.remove();
-      }
-      release();
-      ended = true;
-      fenced = true;
-      reportOutcome(false);
-      gate.close();
-      undecided.remove(this);
-      if (mergeCheck != null) {
-        mergeCheck.close();
-      }
-      if (present) {
-        present = false;
-        presence.removeConnection(request);
-      }
-      leasesByKey.computeIfPresent(
-          key, (_, leases) -> leases.remove(this) && leases.isEmpty() ? null : leases);
-    }
-
-    /** Lets others take the session over, once the witnesses have all that came before. */
-    void addWitnesses() {
-      writeQuorums(
-          List.of(quorums.getLast(), new Quorum(context.getSelfId(), true)),
-          token -> confirmOwnership(token, this::completeAttachment));
-    }
-
-    /** Each claim that the earlier quorums confirm from now on finds this lease's state. */
-    private void completeAttachment() {
-      if (!writing) {
-        return;
-      }
-      if (quorums.size() > 1) {
-        writeQuorums(List.of(quorums.getLast()), _ -> {});
-      }
-      if (!quorums.getLast().witnessed()) {
-        unwitnessed.add(this);
-      }
-    }
-
-    private void writeQuorums(List<Quorum> changed, Consumer<Frontier> onStored) {
-      quorums = changed;
-      addUpdate(
-          new SessionUpdate.Quorums(State.computeLeaseId(context.getSelfId(), epoch), changed),
-          onStored);
-    }
-
-    private void addUpdate(SessionUpdate update, Consumer<Frontier> onStored) {
-      writeStartedAtMicros = unstoredCount == 0 ? context.getNow() : writeStartedAtMicros;
-      if (unstoredCount++ == 0 && !writing) {
-        changeWriterCount(key, 1);
-      }
-      writer.add(
-          account,
-          update,
-          token -> {
-            unstoredCount--;
-            writeStartedAtMicros = context.getNow();
-            lastToken = token;
-            endWritingIfDone();
-            onStored.accept(token);
-          });
-    }
-
-    private SessionUpdate createUpdate(SessionStatus status, SessionContent written, long version) {
-      if (attached
-          && status == SessionStatus.ATTACHED
-          && written.subscriptions().length == 0
-          && written.expirySeconds() == content.expirySeconds()) {
-        return new SessionUpdate.Exchanges(
-            State.computeLeaseId(context.getSelfId(), epoch), version, written.exchanges());
-      }
-      return new State(
-          key,
-          epoch,
-          version,
-          context.getSelfId(),
-          quorums,
-          status,
-          status == SessionStatus.ENDED
-              ? SessionContent.createEmpty(content.expirySeconds())
-              : written,
-          Frontier.EMPTY);
-    }
-
-    private void endWritingIfDone() {
-      if (!writing && unstoredCount == 0) {
-        undeliveredWrites.add(new StoredWrite(key, lastToken));
-      }
-    }
-
-    private @Nullable State findResumable() {
-      State state = request.resume() ? table.find(key) : null;
-      return state == null || state.status() == SessionStatus.ENDED ? null : state;
-    }
-
-    private boolean canStoreRecords() {
-      return environment.findSendBlockReason() == null
-          && writer.canWrite(account)
-          && writer.canWrite(SessionWriter.SERVER_ACCOUNT);
-    }
-
-    /** A server that finds none of its witnesses goes on without them. */
-    private boolean trySelectQuorum() {
-      boolean witnessed = witnesses.canReachWitness();
-      quorums = List.of(new Quorum(context.getSelfId(), witnessed));
-      return witnesses.requireRecord()
-          && (witnessed || context.getAge(startedAtMicros) > Timing.DISCOVERY_TIMEOUT_MICROS);
-    }
-
-    /**
-     * Returns whether {@code state} has all that its owners will ever confirm. An owner that is in
-     * the view first stores what it has read and makes its last write, which spares the client any
-     * repeats.
-     */
-    private boolean tryInherit(State state) {
-      if (state.status() == SessionStatus.ATTACHED
-          && state.owner() != context.getSelfId()
-          && environment.isInView(state.owner())) {
-        if (!revocationPublished) {
-          revocationPublished = true;
-          writer.add(account, new SessionUpdate.Revocation(key, epoch), _ -> {});
-        }
-        return false;
-      }
-      if (!claimPublished) {
-        claimPublished = true;
-        writer.add(account, new SessionUpdate.Claim(key, epoch), stored -> claimToken = stored);
-      }
-      return claimToken != null && claimCheck.tryConfirm(state, claimToken);
-    }
-
-    private void refuse(@Nullable State state) {
-      ended = true;
-      for (Quorum quorum : state == null || present ? List.<Quorum>of() : state.quorums()) {
-        Long absent = rounds.findAbsentServer(quorum);
-        if (absent != null && !claimCheck.confirmed.contains(quorum)) {
-          listener.onOwnerUnreachable(roster.getName(absent));
-          return;
-        }
-      }
-      listener.onRefused(
-          RefusalReason.CATCHING_UP,
-          "this server has not yet delivered what the client may have done at another");
-    }
-
-    private boolean isStored() {
-      State stored = table.find(key);
-      return stored != null && stored.status() != SessionStatus.ENDED;
-    }
-
-    /** {@code resumable} is null for a new session. */
-    private void grant(@Nullable State resumable) {
-      State stored = table.find(key);
-      if (resumable != null && !table.isExpired(key)) {
-        restored = table.createRestored(resumable);
-        LinkedHashSet<Quorum> union = new LinkedHashSet<>(resumable.quorums());
-        quorums.forEach(union::addLast);
-        quorums = List.copyOf(union);
-      }
-      Objects.requireNonNull(mergeCheck).close();
-      present = true;
-      presence.addConnection(request, () -> presenceRecorded = true);
-      if (unstoredWill != null) {
-        will = wills.add(key, epoch, unstoredWill, () -> unstoredWill = null);
-      }
-      writing = true;
-      changeWriterCount(key, 1);
-      content = stored == null ? content : stored.content();
-      if (isStored() && !request.persistent()) {
-        write(SessionStatus.ENDED, content, _ -> {});
-      }
-    }
-
-    /** One question to each quorum that the session names. */
-    private final class QuorumCheck {
-      private final Set<Quorum> asked = new HashSet<>();
-      private final Set<Quorum> confirmed = new HashSet<>();
-
-      /** Returns whether all quorums of {@code state} have confirmed {@code token}. */
-      boolean tryConfirm(State state, Frontier token) {
-        for (Quorum quorum : state.quorums()) {
-          if (asked.add(quorum)) {
-            rounds.confirm(
-                List.of(quorum),
-                token,
-                () -> ended || present,
-                result -> {
-                  if (result) {
-                    confirmed.add(quorum);
-                  }
-                });
-          }
-        }
-        return confirmed.containsAll(state.quorums());
-      }
+  void changeWriterCount(SessionKey key, int change) {
+    if (writerCounts.merge(key, change, (count, _) -> count + change == 0 ? null : count + change)
+        == null) {
+      onWritingEnded.accept(key);
     }
   }
 }
