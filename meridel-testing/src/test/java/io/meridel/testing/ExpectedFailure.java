@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The id of the bug in the README's known issues. */
+  /** The id of the bug in journal/bugs. */
   String bug();
 
   /** A regular expression that a part of the failure's message must match. */
