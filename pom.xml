@@ -26,6 +26,7 @@
     <module>meridel-checker</module>
     <module>meridel-server</module>
     <module>meridel-mqtt</module>
+    <module>meridel-http</module>
     <module>meridel-command</module>
     <module>meridel-devcluster</module>
     <module>meridel-loadgen</module>
@@ -94,6 +95,11 @@
       <dependency>
         <groupId>io.meridel</groupId>
         <artifactId>meridel-mqtt</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.meridel</groupId>
+        <artifactId>meridel-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

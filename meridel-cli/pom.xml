@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.meridel</groupId>
-      <artifactId>meridel-json</artifactId>
+      <artifactId>meridel-http</artifactId>
     </dependency>
     <dependency>
       <groupId>io.meridel</groupId>

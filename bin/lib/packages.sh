@@ -4,6 +4,7 @@
 # One entry for each Debian package: the package, then a command that succeeds if it is usable.
 readonly TEST_PACKAGES=(
   "maven:command -v mvn"
+  "curl:command -v curl"
   "gcc:command -v gcc"
   "git:command -v git"
   "shellcheck:shellcheck --version"

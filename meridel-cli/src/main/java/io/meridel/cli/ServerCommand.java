@@ -1,5 +1,6 @@
 package io.meridel.cli;
 
+import io.meridel.http.HttpAdapter;
 import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
@@ -47,7 +48,8 @@ final class ServerCommand implements Callable<Integer> {
     LocalConfig config = LocalConfig.read(clusterFile, serverId);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> halt(error));
     MeridelServer server =
-        MeridelServer.start(config, bootstrap, List.of(new MqttAdapter()), ServerCommand::halt);
+        MeridelServer.start(
+            config, bootstrap, List.of(new MqttAdapter(), new HttpAdapter()), ServerCommand::halt);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

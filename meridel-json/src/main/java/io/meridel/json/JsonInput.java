@@ -18,7 +18,9 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +56,8 @@ public final class JsonInput implements AutoCloseable {
   private final ByteBuffer text;
   private final JsonParser parser;
 
-  /** Consecutive messages mostly have the same token. */
-  private String lastTokenText = "";
-
-  private @Nullable Token lastToken;
+  /** The messages of one text mostly repeat their tokens. */
+  private final Map<String, Token> tokensByText = new HashMap<>();
 
   /** Reads the fields that only one kind of input has. */
   public interface FieldReader {
@@ -205,15 +205,11 @@ public final class JsonInput implements AutoCloseable {
 
   private Token parseToken(String field) throws IOException, InvalidInputException {
     String tokenText = readString(field);
-    if (lastToken == null || !tokenText.equals(lastTokenText)) {
-      try {
-        lastToken = Token.parse(tokenText);
-      } catch (MalformedDataException e) {
-        throw new InvalidInputException("invalid_token", "\"" + field + "\": " + e.getMessage());
-      }
-      lastTokenText = tokenText;
+    try {
+      return tokensByText.computeIfAbsent(tokenText, Token::parse);
+    } catch (MalformedDataException e) {
+      throw new InvalidInputException("invalid_token", "\"" + field + "\": " + e.getMessage());
     }
-    return lastToken;
   }
 
   private List<Header> readHeaders() throws IOException, InvalidInputException {

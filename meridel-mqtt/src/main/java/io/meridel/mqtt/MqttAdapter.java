@@ -3,7 +3,7 @@ package io.meridel.mqtt;
 import io.meridel.core.node.Node;
 import io.meridel.server.ClientAdapter;
 import io.meridel.server.config.Address;
-import io.meridel.server.config.ServerConfig;
+import io.meridel.server.config.LocalConfig;
 import io.meridel.server.security.Tls;
 import io.meridel.server.session.ClientChannel;
 import io.meridel.server.session.SessionServices;
@@ -19,9 +19,9 @@ public final class MqttAdapter implements ClientAdapter {
   }
 
   @Override
-  public Endpoint open(SessionServices services, ServerConfig addresses, @Nullable Tls tls) {
+  public Endpoint open(SessionServices services, LocalConfig config, @Nullable Tls tls) {
     MqttServer server = new MqttServer(services);
-    Address address = addresses.mqtt();
+    Address address = config.server().mqtt();
     OriginPolicy originPolicy =
         tls != null || address == null ? OriginPolicy.ANY : OriginPolicy.createLocal(address);
     return new Endpoint() {

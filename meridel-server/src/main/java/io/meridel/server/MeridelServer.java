@@ -194,11 +194,13 @@ public final class MeridelServer implements AutoCloseable {
 
     // A quarter of these stays free for the log, which stops the server if it cannot open a file.
     int remainingFileCount = services.getConfig().countRemainingFiles();
+    SocketLimiter socketLimiter = new SocketLimiter(services.getConfig().computeMaxSockets());
+    HttpListener httpListener = new HttpListener(new HttpEndpoints(loop, status), authenticator);
     // Recovery can take long, and a supervisor must see the process as healthy meanwhile.
     listenForClients(
         addresses.http(),
-        new SocketLimiter(Math.min(HttpListener.MAX_CONNECTIONS, remainingFileCount / 4)),
-        new HttpListener(new HttpEndpoints(loop, status), authenticator)::initializeChannel);
+        socketLimiter.withReserve(Math.min(HttpListener.MAX_CONNECTIONS, remainingFileCount / 4)),
+        httpListener::initializeChannel);
     SecureRandom random = new SecureRandom();
     SegmentedLog log = openLog(disk, random);
     loop.setAppendedBytesCounter(log::getAppendedPosition);
@@ -225,7 +227,6 @@ public final class MeridelServer implements AutoCloseable {
         addresses.peer(),
         new SocketLimiter(remainingFileCount / 2),
         transport::initializeChannel);
-    SocketLimiter socketLimiter = new SocketLimiter(services.getConfig().computeMaxSockets());
     listenForClients(
         addresses.client(),
         socketLimiter,
@@ -236,10 +237,12 @@ public final class MeridelServer implements AutoCloseable {
           NativeConnection.initializeChannel(channel, services);
         });
     for (ClientAdapter adapter : adapters) {
-      ClientAdapter.Endpoint endpoint = adapter.open(services, addresses, tls);
+      ClientAdapter.Endpoint endpoint = adapter.open(services, config, tls);
       endpoints.add(endpoint);
       Address address = endpoint.getAddress();
-      if (address != null) {
+      if (address != null && address.equals(addresses.http())) {
+        httpListener.setApiInitializer(endpoint::initializeChannel);
+      } else if (address != null) {
         listen(io, address, socketLimiter, endpoint::initializeChannel);
       }
     }

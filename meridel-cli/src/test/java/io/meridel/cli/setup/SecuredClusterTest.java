@@ -18,6 +18,7 @@ import io.meridel.client.PublishOutcome;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.devcluster.PortReservations;
+import io.meridel.http.HttpAdapter;
 import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.ClusterConfig;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +116,10 @@ class SecuredClusterTest {
     for (String id : List.of("north-1", "north-2")) {
       SERVERS.add(
           MeridelServer.start(
-              LocalConfig.read(clusterFile, id), true, List.of(new MqttAdapter()), FAILURES::add));
+              LocalConfig.read(clusterFile, id),
+              true,
+              List.of(new MqttAdapter(), new HttpAdapter()),
+              FAILURES::add));
     }
     for (ServerConfig server : addresses.subList(0, 2)) {
       while (!new ObjectMapper()
@@ -368,6 +373,60 @@ class SecuredClusterTest {
   }
 
   @Test
+  void theHttpApiAppliesUsersAndPermissions() throws Exception {
+    assertThat(fetch("/v1/retained", "").statusCode()).isEqualTo(401);
+    assertThat(fetch("/v1/retained", "app:wrong").body()).contains("authentication_failed");
+    for (String path : List.of("/v1/retained", "/v1/messages")) {
+      assertThat(fetch(path, formatLogin("visitor")).body())
+          .contains("no permission to subscribe to #");
+    }
+    assertThat(post("/v1/messages", "crew", "[{'subject':'crew/http','payload':''}]").statusCode())
+        .isEqualTo(200);
+    HttpResponse<String> forbidden =
+        post("/v1/messages", "crew", "[{'subject':'track/http','payload':''}]");
+    assertThat(forbidden.statusCode()).isEqualTo(403);
+    assertThat(forbidden.body()).contains("no permission to publish to track/http");
+    assertThat(
+            send(createRequest("/v1/retained", formatLogin("app"))
+                    .header("Origin", "https://other.example"))
+                .statusCode())
+        .isEqualTo(403);
+
+    JsonNode producer = new ObjectMapper().readTree(post("/v1/producers", "app", "").body());
+    String resend =
+        "[{'subject':'crew/http','payload':'','producer':%s,'sequence':1,'firstToken':%s,'resend':true}]"
+            .formatted(producer.get("producer"), producer.get("token"));
+    assertThat(post("/v1/messages", "crew", resend).body()).contains("issued to this user");
+  }
+
+  @Test
+  void anEventStreamEndsWithItsUser() throws Exception {
+    Path admin = getCredentialsFile("rail", "admin");
+    changeUser(
+        admin,
+        "add",
+        "console",
+        "--subscribe",
+        "console/#",
+        "--output",
+        getCredentialsFile("rail", "console"));
+    try (HttpClient client = createHttpClient()) {
+      Iterator<String> lines =
+          client
+              .send(
+                  createRequest("/v1/messages?subject=console/a", formatLogin("console")).build(),
+                  HttpResponse.BodyHandlers.ofLines())
+              .body()
+              .iterator();
+      changeUser(admin, "remove", "console");
+      List<String> received = new ArrayList<>();
+      lines.forEachRemaining(received::add);
+      assertThat(received)
+          .anyMatch(line -> line.startsWith("data: ") && line.contains("not_authorized"));
+    }
+  }
+
+  @Test
   void rendersTheStatusPageInChromium() throws Exception {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(":", -1))
@@ -415,6 +474,20 @@ class SecuredClusterTest {
   }
 
   private static HttpResponse<String> fetch(String path, String userAndPassword) throws Exception {
+    return send(createRequest(path, userAndPassword));
+  }
+
+  private static HttpResponse<String> post(String path, String user, String body) throws Exception {
+    return send(
+        createRequest(path, formatLogin(user))
+            .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+  }
+
+  private static String formatLogin(String user) {
+    return user + ":" + readCredentials("rail", user).password();
+  }
+
+  private static HttpRequest.Builder createRequest(String path, String userAndPassword) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + addresses.getFirst().http() + path));
     if (!userAndPassword.isEmpty()) {
@@ -424,11 +497,18 @@ class SecuredClusterTest {
               + Base64.getEncoder()
                   .encodeToString(userAndPassword.getBytes(StandardCharsets.UTF_8)));
     }
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(readCredentials("rail", "app").createSslContext())
-            .build()) {
+    return request;
+  }
+
+  private static HttpClient createHttpClient() {
+    return HttpClient.newBuilder()
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .sslContext(readCredentials("rail", "app").createSslContext())
+        .build();
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+    try (HttpClient client = createHttpClient()) {
       return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }

@@ -1,8 +1,11 @@
 package io.meridel.server.config;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.meridel.protocol.NodeConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
  * The effective settings of one server: {@link #DEFAULTS}, overridden by the cluster's {@code
@@ -25,11 +28,12 @@ import java.util.Map;
  * @param pacedMerges see {@link NodeConfig}
  * @param maxPayload the largest payload of a message
  * @param retainedQuota the bound on the retained state, which every server keeps in its heap
- * @param maxConnections the bound on client connections, native and MQTT together
+ * @param maxConnections the bound on client connections, of all protocols together
  * @param timeScale the factor on every interval and timeout of the protocol. Above 1 it divides the
  *     CPU time of heartbeats. It is 1 because failover is slower by the same factor; raise it on
  *     all servers when they far outnumber the cores that they share
  *     (journal/dense-local-cluster.md).
+ * @param allowedOrigins the origins of the web pages that may use the HTTP API
  */
 public record Settings(
     ByteSize logBudget,
@@ -42,8 +46,13 @@ public record Settings(
     ByteSize maxPayload,
     ByteSize retainedQuota,
     int maxConnections,
-    int timeScale) {
+    int timeScale,
+    @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+        List<String> allowedOrigins) {
   private static final NodeConfig NODE_DEFAULTS = NodeConfig.createDefault("", List.of());
+
+  private static final Pattern ORIGIN =
+      Pattern.compile("https?://([a-z0-9.-]+|\\[[0-9a-f:]+])(:[1-9][0-9]{0,4})?");
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -57,7 +66,8 @@ public record Settings(
           new ByteSize(1 << 20),
           new ByteSize(512 << 20),
           20_000,
-          1);
+          1,
+          List.of());
 
   public Settings {
     requireRange("logBudget", logBudget, "64MiB", "1024PiB");
@@ -69,6 +79,8 @@ public record Settings(
     if (!List.of("zstd", "lz4", "none").contains(compression)) {
       throw new ConfigException("compression \"" + compression + "\" must be zstd, lz4 or none");
     }
+    allowedOrigins = Objects.requireNonNullElse(allowedOrigins, List.of());
+    allowedOrigins.forEach(Settings::requireOrigin);
     if (maxPayload.bytes() > logBudget.bytes() / 64) {
       throw new ConfigException(
           "maxPayload " + maxPayload + " must be at most 1/64 of logBudget " + logBudget);
@@ -86,6 +98,15 @@ public record Settings(
   /** Returns these settings with the values of {@code overrides}, as a cluster file spells them. */
   public Settings override(Map<String, Object> overrides) {
     return overrides.isEmpty() ? this : JsonFiles.override(this, overrides, Settings.class);
+  }
+
+  /** A browser sends exactly this form, so any other would never match. */
+  private static void requireOrigin(String origin) {
+    if (!ORIGIN.matcher(origin).matches() || origin.matches("http:.*:80|https:.*:443")) {
+      throw new ConfigException(
+          "allowedOrigins has \"%s\"; expected http(s)://host[:port] in lower case, with no wildcard, path or default port"
+              .formatted(origin));
+    }
   }
 
   private static void requireRange(String key, int value, int min, int max) {

@@ -19,11 +19,10 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,28 +32,49 @@ public final class HttpListener {
   private static final Logger LOG = LoggerFactory.getLogger("http");
   public static final int MAX_CONNECTIONS = 512;
   private static final long CONNECTION_TIMEOUT_SECONDS = 10;
-  private static final Pattern BASIC_CREDENTIALS = Pattern.compile("(?i:Basic) +(\\S+)");
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /** The start of the paths that belong to the handlers of {@link #setApiInitializer}. */
+  public static final String API_PREFIX = "/v1/";
+
+  /** The event by which those handlers take over the timeouts of a connection. */
+  public static final Object KEEP_OPEN_EVENT = new Object();
 
   private final HttpEndpoints endpoints;
   private final Authenticator authenticator;
+  private volatile Consumer<Channel> apiInitializer = _ -> {};
 
   public HttpListener(HttpEndpoints endpoints, Authenticator authenticator) {
     this.endpoints = endpoints;
     this.authenticator = authenticator;
   }
 
+  /** {@code initializer} adds handlers behind the codec, which pass on the other requests. */
+  public void setApiInitializer(Consumer<Channel> initializer) {
+    apiInitializer = initializer;
+  }
+
   public void initializeChannel(Channel channel) {
-    var timeout =
+    Future<?> timeout =
         channel
             .eventLoop()
             .schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> timeout.cancel(false));
-    channel.pipeline().addLast(new HttpServerCodec(), new RequestHandler());
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES));
+    apiInitializer.accept(channel);
+    channel.pipeline().addLast(new RequestHandler(timeout));
   }
 
   private CompletableFuture<Response> respond(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
       return reject(HttpResponseStatus.BAD_REQUEST, "malformed or oversized HTTP request");
+    }
+    if (request.uri().startsWith(API_PREFIX)) {
+      return reject(HttpResponseStatus.SERVICE_UNAVAILABLE, "this server is recovering its log");
     }
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return reject(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be GET or HEAD");
@@ -64,8 +84,9 @@ public final class HttpListener {
     if (unavailableReason != null && !path.equals("/health")) {
       return reject(HttpResponseStatus.SERVICE_UNAVAILABLE, unavailableReason);
     }
+    BasicCredentials credentials = BasicCredentials.parse(request);
     if (!HttpEndpoints.isPublic(path)
-        && !isAuthenticated(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
+        && authenticator.authenticate(credentials.user(), credentials.password()) == null) {
       return reject(
           HttpResponseStatus.UNAUTHORIZED,
           "a valid user and password of this cluster are required");
@@ -78,21 +99,6 @@ public final class HttpListener {
               return Response.createText(
                   HttpResponseStatus.INTERNAL_SERVER_ERROR, "internal error; see the server's log");
             });
-  }
-
-  private boolean isAuthenticated(String authorization) {
-    Matcher basic = BASIC_CREDENTIALS.matcher(authorization);
-    String[] fields;
-    try {
-      fields =
-          (basic.matches()
-                  ? new String(Base64.getDecoder().decode(basic.group(1)), StandardCharsets.UTF_8)
-                  : ":")
-              .split(":", 2);
-    } catch (IllegalArgumentException invalidBase64) {
-      return false;
-    }
-    return fields.length == 2 && authenticator.authenticate(fields[0], fields[1]) != null;
   }
 
   private static CompletableFuture<Response> reject(HttpResponseStatus status, String reason) {
@@ -115,15 +121,25 @@ public final class HttpListener {
             "default-src 'self'; img-src data:; frame-ancestors 'none'")
         .set("x-content-type-options", "nosniff");
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
-      encoded
-          .headers()
-          .set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Meridel\", charset=\"UTF-8\"");
+      encoded.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, BasicCredentials.CHALLENGE);
     }
     return encoded;
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<Object> {
+    private final Future<?> timeout;
     private boolean answered;
+
+    RequestHandler(Future<?> timeout) {
+      this.timeout = timeout;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event.equals(KEEP_OPEN_EVENT)) {
+        timeout.cancel(false);
+      }
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object message) {

@@ -41,7 +41,7 @@ public final class ClientChannel {
 
   private final Channel channel;
   private final SessionServices services;
-  private final PartialFrameLimiter frameLimiter;
+  private final @Nullable PartialFrameLimiter frameLimiter;
   private final Set<PauseReason> pauseReasons = EnumSet.noneOf(PauseReason.class);
   private final Runnable flushTask = this::flush;
   private @Nullable Future<?> idleCheck;
@@ -63,17 +63,24 @@ public final class ClientChannel {
   /**
    * Adds a handler that must precede the protocol's decoder. Closes {@code channel} unless {@link
    * #setIdleTimeout} follows within the handshake timeout.
+   *
+   * @param lengthParser null for a protocol that bounds its partly read input by itself
    */
-  public ClientChannel(Channel channel, SessionServices services, FrameLengthParser lengthParser) {
+  public ClientChannel(
+      Channel channel, SessionServices services, @Nullable FrameLengthParser lengthParser) {
     this.channel = channel;
     this.services = services;
     frameLimiter =
-        new PartialFrameLimiter(
-            this,
-            lengthParser,
-            services.handshakeFrames.getShare(""),
-            ClientProtocol.computeMaxClientFrameBytes(services.getConfig().messageLimits()));
-    channel.pipeline().addLast(frameLimiter);
+        lengthParser == null
+            ? null
+            : new PartialFrameLimiter(
+                this,
+                lengthParser,
+                services.handshakeFrames.getShare(""),
+                ClientProtocol.computeMaxClientFrameBytes(services.getConfig().messageLimits()));
+    if (frameLimiter != null) {
+      channel.pipeline().addLast(frameLimiter);
+    }
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     services.connections.charge(1);
@@ -110,7 +117,9 @@ public final class ClientChannel {
           ErrorCode.LIMIT_EXCEEDED, count + " client connections exceed maxConnections " + limit);
     }
     boolean isUserVerified = !services.getAuthenticator().equals(Authenticator.ALLOW_ALL);
-    frameLimiter.setBudget(services.partialFrames.getShare(isUserVerified ? user : ""));
+    if (frameLimiter != null) {
+      frameLimiter.setBudget(services.partialFrames.getShare(isUserVerified ? user : ""));
+    }
   }
 
   /** Returns the client's address and port. Thread-safe. */

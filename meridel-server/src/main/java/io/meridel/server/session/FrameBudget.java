@@ -12,17 +12,23 @@ import java.util.SequencedSet;
  * to that user's connections in request order. A user that has none gets one frame even above the
  * limit, so no user waits for another's stalled connections. Thread-safe.
  */
-final class FrameBudget {
+public final class FrameBudget {
+  /** A smaller frame needs no reservation. */
+  public static final int MAX_UNRESERVED_BYTES = 16 << 10;
+
+  /** Below this rate, a connection whose reservation makes others wait fails. */
+  public static final int MIN_BYTES_PER_SECOND = 16 << 10;
+
   private final long limitBytes;
   private final Map<String, Share> sharesByUser = new HashMap<>();
   private long usedBytes;
 
-  FrameBudget(long limitBytes) {
+  public FrameBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   /** A share is never removed, so {@code user} must not be a name that a client can invent. */
-  synchronized Share getShare(String user) {
+  public synchronized Share getShare(String user) {
     return sharesByUser.computeIfAbsent(user, _ -> new Share());
   }
 
@@ -45,7 +51,7 @@ final class FrameBudget {
   }
 
   /** The reservations of one user. */
-  final class Share {
+  public final class Share {
     private final SequencedSet<Reservation> waiting = new LinkedHashSet<>();
     private long grantedBytes;
 
@@ -53,7 +59,7 @@ final class FrameBudget {
      * If the reservation has to wait, {@code onGranted} runs later on any thread; it must not
      * block.
      */
-    Reservation reserve(int bytes, Runnable onGranted) {
+    public Reservation reserve(int bytes, Runnable onGranted) {
       synchronized (FrameBudget.this) {
         Reservation reservation = new Reservation(this, bytes, onGranted);
         if (hasPrecedingWaiter() || !reservation.tryGrant()) {
@@ -69,7 +75,7 @@ final class FrameBudget {
   }
 
   /** The memory of one frame. */
-  final class Reservation {
+  public final class Reservation {
     private final Share share;
     private final int bytes;
     private final Runnable onGranted;
@@ -81,19 +87,19 @@ final class FrameBudget {
       this.onGranted = onGranted;
     }
 
-    boolean isGranted() {
+    public boolean isGranted() {
       return granted;
     }
 
     /** Returns whether a connection waits whose user has no more memory than this one's. */
-    boolean isBlockingOthers() {
+    public boolean isBlockingOthers() {
       synchronized (FrameBudget.this) {
         return granted && share.hasPrecedingWaiter();
       }
     }
 
     /** Frees the memory or ends the wait. It must be called once. */
-    void release() {
+    public void release() {
       synchronized (FrameBudget.this) {
         if (granted) {
           chargeBytes(-bytes);

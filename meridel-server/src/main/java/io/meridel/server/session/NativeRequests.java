@@ -285,17 +285,10 @@ final class NativeRequests {
   }
 
   private List<SubjectFilter> parseFilters(List<String> texts) {
-    return (texts.isEmpty() ? List.of("#") : texts)
-        .stream()
-            .map(text -> Subscriber.parseFilter(text, services.getConfig(), permissions))
-            .toList();
+    return Subscriber.parseFilters(texts, services.getConfig(), permissions);
   }
 
   private void sendRetained(ClientFrame.GetRetained request, List<Long> previousMembers) {
-    SessionException.checkLimit(
-        "filters in a request",
-        request.filters().size(),
-        SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
     List<SubjectFilter> filters = parseFilters(request.filters());
     long id = request.id();
     reserveRequest(id);

@@ -14,11 +14,6 @@ import org.jspecify.annotations.Nullable;
  * reservation from a {@link FrameBudget}. Until then the connection is not read.
  */
 final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
-  private static final int MAX_UNRESERVED_BYTES = 16 << 10;
-
-  /** Below this rate, a connection whose reservation makes others wait fails. */
-  private static final int MIN_BYTES_PER_SECOND = 16 << 10;
-
   private final ClientChannel client;
   private final FrameLengthParser lengthParser;
   private final ArrayDeque<ByteBuf> queuedInput = new ArrayDeque<>();
@@ -108,7 +103,7 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
       remainingBodyBytes =
           lengthParser.parseByte(input.getUnsignedByte(input.readerIndex() + parsedBytes++));
       if (remainingBodyBytes
-          > Math.max(MAX_UNRESERVED_BYTES, input.readableBytes() - parsedBytes)) {
+          > Math.max(FrameBudget.MAX_UNRESERVED_BYTES, input.readableBytes() - parsedBytes)) {
         reservation =
             budget.reserve(
                 (int) Math.min(remainingBodyBytes, maxFrameBytes),
@@ -130,7 +125,7 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
   private void scheduleRateCheck(ChannelHandlerContext context) {
     if (reservation != null && queuedInput.isEmpty() && !rateCheckScheduled) {
       rateCheckScheduled = true;
-      long expectedBytes = receivedBytes + MIN_BYTES_PER_SECOND;
+      long expectedBytes = receivedBytes + FrameBudget.MIN_BYTES_PER_SECOND;
       long startNanos = System.nanoTime();
       var _ =
           context
@@ -153,7 +148,7 @@ final class PartialFrameLimiter extends ChannelInboundHandlerAdapter {
           new SessionException(
               ErrorCode.LIMIT_EXCEEDED,
               "a frame arrives at under "
-                  + MIN_BYTES_PER_SECOND
+                  + FrameBudget.MIN_BYTES_PER_SECOND
                   + " bytes a second, and the memory for partly read frames is full"));
       // The decoder keeps the frame's memory until the close, so the close does not linger.
       client.abort();

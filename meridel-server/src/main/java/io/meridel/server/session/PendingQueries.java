@@ -20,7 +20,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Queries that wait for the node's state to change. Cancelling a result drops its query. */
-final class PendingQueries implements NodeListener {
+public final class PendingQueries implements NodeListener {
   /** The node has no notification for a newly received stream, so comparisons are polled. */
   private static final long COMPARISON_INTERVAL_MICROS = 50_000;
 
@@ -34,7 +34,7 @@ final class PendingQueries implements NodeListener {
     this.loop = loop;
   }
 
-  CompletableFuture<Frontier> awaitStable(Frontier token) {
+  public CompletableFuture<Frontier> awaitStable(Frontier token) {
     return submit(
         stabilityQueries,
         node -> {
@@ -49,12 +49,12 @@ final class PendingQueries implements NodeListener {
         });
   }
 
-  CompletableFuture<CausalOrder> compareTokens(Frontier first, Frontier second) {
+  public CompletableFuture<CausalOrder> compareTokens(Frontier first, Frontier second) {
     return submit(comparisons, node -> node.compareTokens(first, second));
   }
 
   /** Completes once {@code barrier} has passed, and fails if this server is too far behind. */
-  CompletableFuture<Boolean> awaitBarrier(BiConsumer<Node, Consumer<Boolean>> barrier) {
+  public CompletableFuture<Boolean> awaitBarrier(BiConsumer<Node, Consumer<Boolean>> barrier) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     loop.execute(
         () ->
@@ -67,7 +67,7 @@ final class PendingQueries implements NodeListener {
   }
 
   /** Fails while this server is catching up, so that the client asks another one. */
-  CompletableFuture<Frontier> findCurrentFrontier(PreviousServers previousServers) {
+  public CompletableFuture<Frontier> findCurrentFrontier(PreviousServers previousServers) {
     CompletableFuture<Frontier> result = new CompletableFuture<>();
     loop.execute(
         () -> {

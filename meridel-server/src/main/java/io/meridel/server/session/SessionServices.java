@@ -73,7 +73,7 @@ public final class SessionServices implements AutoCloseable {
     publishBytes = new Quota("published bytes without an outcome", config.bufferBytes());
     deliveryBytes = new Quota("bytes queued for subscribers", config.bufferBytes());
     historyBytes = new Quota("bytes of history queued for subscribers", 2 * config.bufferBytes());
-    unsentBytes = new Quota("bytes not yet sent to native clients", config.bufferBytes());
+    unsentBytes = new Quota("bytes not yet sent to native and HTTP clients", config.bufferBytes());
     requestBytes =
         new Quota("bytes of large tokens and filters on this server", config.requestBytes());
     stripeBytes = new Quota("bytes queued on stripes", config.bufferBytes() / 4);
@@ -97,6 +97,20 @@ public final class SessionServices implements AutoCloseable {
 
   public MoveAdvisor getMoveAdvisor() {
     return moveAdvisor;
+  }
+
+  public PendingQueries getQueries() {
+    return queries;
+  }
+
+  /** Returns the quota of the heap that large requests keep. */
+  public Quota getRequestBytes() {
+    return requestBytes;
+  }
+
+  /** The result must precede the encoders in the pipeline of {@code client}. */
+  public UnsentLimiter createUnsentLimiter(ClientChannel client, Runnable retryAction) {
+    return new UnsentLimiter(client, unsentBytes, retryAction);
   }
 
   public NodeLoop getLoop() {

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** A handler of listeners that closes accepted sockets over a limit, before any handshake. */
@@ -12,17 +13,28 @@ import java.util.concurrent.Semaphore;
 public final class SocketLimiter extends ChannelInboundHandlerAdapter {
   private final ThrottledLog log = new ThrottledLog("server");
   private final int maxSockets;
-  private final Semaphore permits;
+  private final List<Semaphore> pools;
 
   public SocketLimiter(int maxSockets) {
+    this(maxSockets, List.of(new Semaphore(maxSockets)));
+  }
+
+  private SocketLimiter(int maxSockets, List<Semaphore> pools) {
     this.maxSockets = maxSockets;
-    this.permits = new Semaphore(maxSockets);
+    this.pools = pools;
+  }
+
+  /** Returns a limiter that shares this one's limit, and then accepts {@code socketCount} more. */
+  public SocketLimiter withReserve(int socketCount) {
+    return new SocketLimiter(
+        maxSockets + socketCount, List.of(pools.getFirst(), new Semaphore(socketCount)));
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel accepted = (Channel) message;
-    if (permits.tryAcquire()) {
+    Semaphore permits = pools.stream().filter(Semaphore::tryAcquire).findFirst().orElse(null);
+    if (permits != null) {
       accepted.closeFuture().addListener(_ -> permits.release());
       context.fireChannelRead(accepted);
     } else {

@@ -203,6 +203,15 @@ public final class Subscriber {
     return filter;
   }
 
+  /** Parses and authorizes the filters of one request. None mean all subjects. */
+  public static List<SubjectFilter> parseFilters(
+      List<String> texts, SessionConfig config, Permissions permissions) {
+    SessionException.checkLimit(
+        "filters in a request", texts.size(), SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
+    return (texts.isEmpty() ? List.of("#") : texts)
+        .stream().map(text -> parseFilter(text, config, permissions)).toList();
+  }
+
   /**
    * Replaces one or more filters by one or more others. They apply to every message that the server
    * delivers after this call; selections that are already queued still arrive.

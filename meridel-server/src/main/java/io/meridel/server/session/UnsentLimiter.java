@@ -10,11 +10,11 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Charges what a native connection has written and its socket has not taken. While the total is
- * exhausted, the connection is writable only with nothing unsent, and is closed if it stalls. From
- * two to three times the total, all but small frames wait.
+ * Charges what a native or HTTP connection has written and its socket has not taken. While the
+ * total is exhausted, the connection is writable only with nothing unsent, and is closed if it
+ * stalls. From two to three times the total, all but small frames wait.
  */
-final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
+public final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   private static final WriteBufferWaterMark EXHAUSTED_WATER_MARK = new WriteBufferWaterMark(1, 1);
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
@@ -31,6 +31,7 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   private final WriteBufferWaterMark usualWaterMark;
   private final Runnable retryAction;
   private long chargedBytes;
+  private long unwrittenBytes;
   private boolean retryScheduled;
   private boolean checkScheduled;
 
@@ -50,7 +51,7 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   }
 
   /** Returns whether a frame of about {@code byteCount} may be written now. */
-  boolean hasSpaceFor(long byteCount) {
+  public boolean hasSpaceFor(long byteCount) {
     // Smaller frames may use more, so that slow readers of large ones do not delay them.
     long maxUsedBytes =
         3 * total.getLimit()
@@ -66,6 +67,11 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
               .schedule(this::retryFrames, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
     return false;
+  }
+
+  /** Also charges {@code byteCount} that the connection keeps until it is writable. */
+  public void setUnwrittenBytes(long byteCount) {
+    unwrittenBytes = byteCount;
   }
 
   /** All connections of a thread can write before the first of them flushes. */
@@ -93,7 +99,7 @@ final class UnsentLimiter extends ChannelOutboundHandlerAdapter {
   /** Netty has no other access to the unsent bytes; its own idle handler reads them like this. */
   private void updateCharge() {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    long byteCount = unsent == null ? 0 : unsent.totalPendingWriteBytes();
+    long byteCount = unsent == null ? 0 : unsent.totalPendingWriteBytes() + unwrittenBytes;
     if (byteCount != chargedBytes) {
       total.charge(byteCount - chargedBytes);
       chargedBytes = byteCount;
