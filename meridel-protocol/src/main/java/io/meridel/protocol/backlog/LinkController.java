@@ -68,11 +68,6 @@ final class LinkController {
     return windowBytes;
   }
 
-  /** Returns the queueing delay above which the window shrinks quickly. */
-  long computeHighDelay() {
-    return (long) (computePathScale() * (TARGET_DELAY + BUSY_DELAY));
-  }
-
   /** Notes that a request waits for the window, which grows only then. */
   void markLimiting(long now) {
     limitedAt = now;

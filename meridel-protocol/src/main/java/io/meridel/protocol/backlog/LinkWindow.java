@@ -19,7 +19,6 @@ import io.meridel.protocol.runtime.DelayController;
 final class LinkWindow {
   private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
   private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
-  private static final double FULL_RATE_SHARE = 0.6;
   private static final int REQUESTS_PER_WINDOW = 8;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
@@ -41,16 +40,13 @@ final class LinkWindow {
   private final String site;
   private final LinkLimit limit;
   private final LinkController controller;
-  private final RouteDelayProbe probe = new RouteDelayProbe();
   private long inFlightBytes;
   private long lastRequestBytes;
   private long nextRequestAt;
   private long roundTripMicros;
-  private long minRoundTripMicros = Long.MAX_VALUE;
   private long delayMicros;
   private double growthBytesPerSecond;
   private double arrivalBytesPerSecond;
-  private double peakBytesPerSecond;
   private long answeredAt;
   private long usedAt;
 
@@ -82,7 +78,6 @@ final class LinkWindow {
   /** Returns whether a request may be sent now. Otherwise the caller must try in the next cycle. */
   boolean isOpen() {
     if (!limit.isOpen()
-        || probe.isDraining(inFlightBytes)
         || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
@@ -102,7 +97,6 @@ final class LinkWindow {
   void onRequest(long byteCount, long pathRoundTripMicros) {
     limit.onRequest(byteCount);
     roundTripMicros = pathRoundTripMicros;
-    minRoundTripMicros = Math.min(minRoundTripMicros, roundTripMicros);
     usedAt = context.getNow();
     lastRequestBytes = byteCount;
     nextRequestAt =
@@ -123,14 +117,12 @@ final class LinkWindow {
     arrivalBytesPerSecond =
         arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
             + answer.length() * (SECOND / timeConstantMicros);
-    peakBytesPerSecond = Math.max(peakBytesPerSecond, arrivalBytesPerSecond);
     answeredAt = context.getNow();
-    long pathDelayMicros = removeRouteDelay(measuredDelayMicros);
     // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
     long ownMicros = (long) (answer.length() / arrivalBytesPerSecond * SECOND) - MAX_REQUEST_MICROS;
     long waitMicros =
-        answer.latencyMicros() - (roundTripMicros - pathDelayMicros) - Math.max(0, ownMicros);
-    delayMicros = Math.clamp(waitMicros, 0, pathDelayMicros);
+        answer.latencyMicros() - (roundTripMicros - measuredDelayMicros) - Math.max(0, ownMicros);
+    delayMicros = Math.clamp(waitMicros, 0, measuredDelayMicros);
     if (answer.latencyMicros() > roundTripMicros + MAX_UNEXPLAINED_LATENCY_MICROS) {
       // Subtracting a busy server's task queue can hide a full link, so the window stops growing.
       delayMicros = Math.max(delayMicros, Math.min(LinkController.TARGET_DELAY, totalDelayMicros));
@@ -150,23 +142,6 @@ final class LinkWindow {
             * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
             * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
             / SECOND);
-  }
-
-  /**
-   * A longer route delays both directions and leaves the link underused. A queue that live traffic
-   * has built must not be taken for one.
-   */
-  private long removeRouteDelay(long measuredMicros) {
-    boolean mayProbe =
-        !site.equals(context.getSelf().site())
-            && arrivalBytesPerSecond < FULL_RATE_SHARE * peakBytesPerSecond
-            && roundTripMicros - minRoundTripMicros > 3 * measuredMicros / 2
-            && 4 * growthBytesPerSecond < peakBytesPerSecond;
-    return probe.filterDelay(
-        context.getNow(),
-        measuredMicros,
-        mayProbe ? controller.computeHighDelay() : Long.MAX_VALUE,
-        roundTripMicros);
   }
 
   /**

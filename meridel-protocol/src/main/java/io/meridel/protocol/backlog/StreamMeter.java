@@ -7,6 +7,10 @@ import io.meridel.protocol.stream.StreamState;
 /** The sizes and rates of one stream's backlog. */
 final class StreamMeter {
   private static final double ASSUMED_MESSAGE_BYTES = 1024;
+
+  /** A stream begins with a few small control records, which say nothing about its messages. */
+  private static final double MIN_SAMPLE_MESSAGE_COUNT = 16;
+
   private static final double ANSWER_WEIGHT = 0.25;
 
   private final StreamState stream;
@@ -57,12 +61,12 @@ final class StreamMeter {
 
   /** Returns the size of a message in the latest answers. */
   double getMessageBytes() {
-    return hasSizes() ? recentBytes / recentMessageCount : ASSUMED_MESSAGE_BYTES;
+    return estimateMessageBytes(recentBytes / recentMessageCount);
   }
 
   /** Returns the size of a message in all answers, on which the servers of a site agree. */
   double getMeanMessageBytes() {
-    return hasSizes() ? (double) totalBytes / totalMessageCount : ASSUMED_MESSAGE_BYTES;
+    return estimateMessageBytes((double) totalBytes / totalMessageCount);
   }
 
   double getBatchBytes() {
@@ -75,5 +79,12 @@ final class StreamMeter {
 
   double getGrowthBytesPerSecond() {
     return growthBytesPerSecond;
+  }
+
+  private double estimateMessageBytes(double measuredBytes) {
+    return totalMessageCount >= MIN_SAMPLE_MESSAGE_COUNT
+            || totalBytes > ASSUMED_MESSAGE_BYTES * totalMessageCount
+        ? measuredBytes
+        : ASSUMED_MESSAGE_BYTES;
   }
 }

@@ -53,8 +53,7 @@ public final class Peer {
   private long batchReceivedAt;
   private long reconnectAt;
 
-  private final DelayEstimator roundTrip = new DelayEstimator();
-  private DelayEstimator inboundDelay = new DelayEstimator();
+  private final PathDelays delays = new PathDelays();
   private final PathTimeouts timeouts = new PathTimeouts();
   private long connectedAt;
   private long fencedAt;
@@ -217,13 +216,12 @@ public final class Peer {
 
   /** Returns the lower of the last two round trip times. */
   public long getRoundTrip() {
-    return roundTrip.getDelay();
+    return delays.getRoundTrip();
   }
 
   /**
    * Returns the time that frames from the peer spend in the network's queues, without that in the
-   * two servers' task queues. The round trip's queueing delay bounds the error that clock drift
-   * adds.
+   * two servers' task queues.
    */
   public long getQueueingDelay() {
     return Math.max(0, getTotalQueueingDelay() - ownQueueDelayMicros - peerQueueDelayMicros);
@@ -231,7 +229,7 @@ public final class Peer {
 
   /** Like {@link #getQueueingDelay}, with the time in the two task queues. */
   public long getTotalQueueingDelay() {
-    return Math.min(inboundDelay.getQueueingDelay(), roundTrip.getQueueingDelay());
+    return delays.getQueueingDelay();
   }
 
   public void send(PeerFrame frame) {
@@ -289,7 +287,7 @@ public final class Peer {
       }
       fail();
       incarnation = senderIncarnation;
-      inboundDelay = new DelayEstimator();
+      delays.resetInbound();
       state = ServerState.UNKNOWN;
       pingReceivedAt = 0;
     }
@@ -341,17 +339,14 @@ public final class Peer {
     }
     // A ping from before the link was live may have waited for the connection's handshake.
     if (live && ping.hearing() && ping.echoMicros() > liveSince && ping.echoMicros() <= now) {
-      roundTrip.record(now - ping.echoMicros(), now);
-      // A queue that empties within a fraction of the round trip is a burst, and no excess.
-      inboundDelay.record(now - ping.sentMicros(), now, getRoundTrip() / 4);
+      delays.recordPing(now - ping.echoMicros(), now - ping.sentMicros(), now);
     }
     // A connection that resumes delivers the pings from before the failure first.
     if (heardByPeer && !live && ping.echoMicros() > damping.getFailedAt()) {
       live = true;
       liveSince = now;
       if (context.getAge(damping.getFailedAt()) > LEASE_MICROS) {
-        // The route may have changed, and its fixed delay would count as a queue.
-        inboundDelay = new DelayEstimator();
+        delays.reset(timeouts.getRoundTrip(), now);
       }
 
       steadyAt = now + damping.computeHoldDownMicros(now);

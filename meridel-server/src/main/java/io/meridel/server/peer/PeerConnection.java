@@ -180,8 +180,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return wideAreaSocket == null ? null : wideAreaSocket.findStall();
   }
 
-  boolean isPathNarrow() {
-    return wideAreaSocket != null && wideAreaSocket.isPathNarrow();
+  boolean fillsPath() {
+    return wideAreaSocket != null && wideAreaSocket.fillsPath();
   }
 
   boolean hasReceivedSince(long timeMicros) {

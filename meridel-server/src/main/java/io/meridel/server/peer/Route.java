@@ -112,8 +112,8 @@ final class Route implements PeerConnection.Listener, PeerConnection.ConnectList
     return !established.isEmpty();
   }
 
-  boolean isPathNarrow() {
-    return !established.isEmpty() && established.getFirst().isPathNarrow();
+  boolean fillsPath() {
+    return !established.isEmpty() && established.getFirst().fillsPath();
   }
 
   /** Returns the flushed bytes that the socket has not yet taken. */

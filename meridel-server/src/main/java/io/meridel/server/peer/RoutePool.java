@@ -58,9 +58,7 @@ final class RoutePool {
       }
     }
     // Live batches need a second connection on any path, to pass a large one.
-    if (!growing
-        && routes.size() < maxRouteCount
-        && !(lane == Lane.BACKLOG && first.isPathNarrow())) {
+    if (!growing && routes.size() < maxRouteCount && !(lane == Lane.BACKLOG && first.fillsPath())) {
       int routeCount = Math.min(2 * routes.size(), maxRouteCount);
       while (routes.size() < routeCount) {
         addRoute().open();

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -26,7 +27,16 @@ final class WideAreaSocket {
 
   private static final int MAX_UNSENT_OTHER_BYTES = 256 << 10;
 
-  private static final long NARROW_WINDOW_BYTES = 64 << 10;
+  /** The start of Linux's {@code tcp_info}. Netty's class ends before the times that follow. */
+  private static final ChannelOption<ByteBuffer> TCP_INFO =
+      new RawUnixChannelOption("RAW_TCP_INFO", 6, 11, 192);
+
+  private static final int BUSY_TIME_OFFSET = 168;
+  private static final int RECEIVE_WINDOW_LIMITED_OFFSET = 176;
+  private static final int SEND_BUFFER_LIMITED_OFFSET = 184;
+
+  /** The share of its sending time for which a buffer must have stopped a connection. */
+  private static final double MIN_BUFFER_LIMITED_SHARE = 0.25;
 
   /** Backlog can wait for TCP's second and third retransmission. */
   private static final int BACKLOG_TIMEOUT_FACTOR = 7;
@@ -45,6 +55,9 @@ final class WideAreaSocket {
   private final EpollTcpInfo info = new EpollTcpInfo();
   private boolean usesBbr;
   private boolean checkScheduled;
+  private long busyMicros;
+  private long bufferLimitedMicros;
+  private volatile boolean bufferLimited;
   private volatile @Nullable Stall stall;
 
   /**
@@ -80,14 +93,12 @@ final class WideAreaSocket {
   }
 
   /**
-   * Returns whether the path holds so little that further connections would only overflow its
-   * queue. BBR's window follows the path, whatever the loss. Any thread may call it.
+   * Returns whether this connection of backlog fills the path by itself. BBR does, whatever the
+   * loss, unless a socket buffer stops it. Further connections would overflow the path's queue, and
+   * each would delay its ranges with a small share of the rate. Any thread may call it.
    */
-  boolean isPathNarrow() {
-    EpollTcpInfo current = new EpollTcpInfo();
-    return usesBbr
-        && tryReadInfo(current)
-        && current.sndCwnd() * current.sndMss() < NARROW_WINDOW_BYTES;
+  boolean fillsPath() {
+    return usesBbr && !bufferLimited;
   }
 
   /** Returns the stall that lasts at this moment, or null. Any thread may call it. */
@@ -120,6 +131,9 @@ final class WideAreaSocket {
 
   private void checkFlow() {
     checkScheduled = false;
+    if (carriesBacklog && channel.isActive()) {
+      updateBufferLimited();
+    }
     if (!channel.isActive() || !tryReadInfo(info) || info.unacked() == 0) {
       stall = null;
       detector.clear();
@@ -144,6 +158,18 @@ final class WideAreaSocket {
     }
     stallListener.run();
     scheduleCheck(CHECK_INTERVAL_MICROS);
+  }
+
+  private void updateBufferLimited() {
+    ByteBuffer times = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+    long newBusyMicros = times.getLong(BUSY_TIME_OFFSET);
+    long newLimitedMicros =
+        times.getLong(RECEIVE_WINDOW_LIMITED_OFFSET) + times.getLong(SEND_BUFFER_LIMITED_OFFSET);
+    bufferLimited =
+        newLimitedMicros - bufferLimitedMicros
+            > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
+    busyMicros = newBusyMicros;
+    bufferLimitedMicros = newLimitedMicros;
   }
 
   /**
