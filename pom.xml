@@ -39,6 +39,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- The highest feature level of the server. A lower value builds one that rehearses an upgrade. -->
+    <meridel.supportedLevel>2</meridel.supportedLevel>
     <!-- Unit tests end before the optimizing compiler would repay its CPU time. -->
     <meridel.testJvmOptions>-Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</meridel.testJvmOptions>
     <!-- bin/test raises this. Timed runs need the machine to themselves. -->

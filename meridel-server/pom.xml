@@ -79,6 +79,10 @@
       <resource>
         <directory>src/main/resources</directory>
       </resource>
+      <resource>
+        <directory>src/main/resources-filtered</directory>
+        <filtering>true</filtering>
+      </resource>
       <!-- The status page links to the runbook, and loads nothing from other hosts. -->
       <resource>
         <directory>../docs</directory>

@@ -5,6 +5,7 @@ import io.meridel.cli.admin.LinkCommand;
 import io.meridel.cli.admin.LogCommand;
 import io.meridel.cli.admin.RosterCommand;
 import io.meridel.cli.admin.SubscriptionsCommand;
+import io.meridel.cli.admin.UpgradeCommand;
 import io.meridel.cli.demo.DemoCommand;
 import io.meridel.cli.messaging.PublishCommand;
 import io.meridel.cli.messaging.RetainedCommand;
@@ -53,6 +54,7 @@ public final class Main {
           SubscriptionsCommand.class,
           LogCommand.class,
           LinkCommand.class,
+          UpgradeCommand.class,
           BenchCommand.class,
           HostsCommand.class,
           CommandLine.HelpCommand.class);

@@ -4,6 +4,7 @@ import io.meridel.http.HttpAdapter;
 import io.meridel.mqtt.MqttAdapter;
 import io.meridel.server.MeridelServer;
 import io.meridel.server.config.LocalConfig;
+import io.meridel.services.admin.UnsupportedLevelException;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,7 +69,11 @@ final class ServerCommand implements Callable<Integer> {
   /** Skips the shutdown hook: after a failed fsync or a bug, nothing more may reach the disk. */
   private static void halt(Throwable error) {
     try {
-      LoggerFactory.getLogger("server").error("stopping after a fatal error", error);
+      if (error instanceof UnsupportedLevelException) {
+        LoggerFactory.getLogger("server").error("stopping: {}", error.getMessage());
+      } else {
+        LoggerFactory.getLogger("server").error("stopping after a fatal error", error);
+      }
     } finally {
       Runtime.getRuntime().halt(1);
     }

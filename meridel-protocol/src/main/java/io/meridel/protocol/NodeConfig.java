@@ -1,5 +1,6 @@
 package io.meridel.protocol;
 
+import io.meridel.wire.Release;
 import io.meridel.wire.ServerInfo;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,8 @@ public record NodeConfig(
     int relayFanout,
     boolean pacedMerges,
     Set<Rule> disabledRules,
-    Host host) {
+    Host host,
+    Release release) {
   /**
    * What the server finds on its machine.
    *
@@ -61,7 +63,8 @@ public record NodeConfig(
         relayFanout,
         pacedMerges,
         disabledRules,
-        Host.DEFAULT);
+        Host.DEFAULT,
+        Release.EMBEDDED);
   }
 
   public static NodeConfig createDefault(String name, List<ServerInfo> servers) {

@@ -29,6 +29,7 @@ import io.meridel.server.session.SessionServices;
 import io.meridel.server.session.SocketLimiter;
 import io.meridel.server.status.StatusCollector;
 import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.FeatureLevels;
 import io.meridel.storage.Log;
 import io.meridel.storage.LogConfig;
 import io.meridel.storage.SegmentedLog;
@@ -174,7 +175,7 @@ public final class MeridelServer implements AutoCloseable {
             config,
             loop,
             io,
-            transport.getTraffic(),
+            transport,
             serverAddresses::getClientAddresses,
             tls,
             () -> Objects.requireNonNull(sessions));
@@ -219,6 +220,7 @@ public final class MeridelServer implements AutoCloseable {
                   nowMicros);
 
           followConfig(node.getAdministration(), serverAddresses, security);
+          node.getService(FeatureLevels.class).announceRelease();
           return node;
         });
 

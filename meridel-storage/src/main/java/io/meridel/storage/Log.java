@@ -203,6 +203,8 @@ public interface Log extends BatchReads, StreamArchive {
   /** Returns the random id that the data directory got when it was created. */
   long getDiskId();
 
+  LevelMarker getLevelMarker();
+
   SpillFiles getSpillFiles();
 
   /** Returns the files with the copies of adopted baselines. */

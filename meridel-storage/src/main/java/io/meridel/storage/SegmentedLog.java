@@ -49,6 +49,7 @@ public final class SegmentedLog implements Log {
   private final Checkpointer checkpointer;
   private final SegmentRewriter rewriter;
   private final Scrubber scrubber;
+  private final LevelMarker levelMarker;
   private final SpillFiles spillFiles;
   private final SpillFiles baselineFiles;
   private final SpillFiles retainedFiles;
@@ -101,6 +102,7 @@ public final class SegmentedLog implements Log {
     bulkWriter = new BulkWriter(parts, allocator, appender, this::hasBulkSpace);
     rewriter = new SegmentRewriter(parts, allocator);
     scrubber = new Scrubber(parts, rewriter);
+    levelMarker = new LevelMarker(disk, tasks);
     spillFiles = new SpillFiles(SpillFiles.SPILL_SUFFIX, disk, blocks, tasks);
     baselineFiles = new SpillFiles(SpillFiles.BASELINE_SUFFIX, disk, blocks, tasks);
     retainedFiles = new SpillFiles(SpillFiles.RETAINED_SUFFIX, disk, blocks, tasks);
@@ -415,6 +417,11 @@ public final class SegmentedLog implements Log {
   @Override
   public long getDiskId() {
     return parts.getBlocks().diskId();
+  }
+
+  @Override
+  public LevelMarker getLevelMarker() {
+    return levelMarker;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.meridel.wire;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary encoding of one type.
@@ -30,6 +31,14 @@ public interface Codec<T> {
   /** Decodes a value that occupies all of {@code bytes}. */
   default T decode(byte[] bytes) {
     return decode(SharedBuffer.wrap(ByteBuffer.wrap(bytes)));
+  }
+
+  /**
+   * Decodes what a later release may have written. It ignores the bytes after the last known field,
+   * and returns null if the input is of an unknown subtype.
+   */
+  default @Nullable T decodeKnown(SharedBuffer bytes) {
+    return read(new WireReader(bytes));
   }
 
   /**

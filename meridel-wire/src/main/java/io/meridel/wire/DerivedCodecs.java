@@ -4,10 +4,8 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -67,7 +65,7 @@ final class DerivedCodecs {
         return new RecordCodec(plain);
       }
       if (plain.isSealed()) {
-        return deriveSealed(plain);
+        return new SealedCodec(plain);
       }
     }
     throw new IllegalArgumentException("no codec for type " + type);
@@ -110,45 +108,6 @@ final class DerivedCodecs {
           }
           return constants.get(ordinal);
         });
-  }
-
-  private static Codec<Object> deriveSealed(Class<?> type) {
-    record Subtype(int tag, Codec<Object> codec) {}
-    Map<Integer, Subtype> byTag = new HashMap<>();
-    Map<Class<?>, Subtype> byClass = new HashMap<>();
-    for (Class<?> permitted : listImplementations(type)) {
-      Tag tag =
-          Objects.requireNonNull(permitted.getAnnotation(Tag.class), permitted + " has no @Tag");
-      Subtype subtype = new Subtype(tag.value(), derive(permitted));
-      if (byTag.put(tag.value(), subtype) != null) {
-        throw new IllegalArgumentException(type + " uses tag " + tag.value() + " twice");
-      }
-      byClass.put(permitted, subtype);
-    }
-    return create(
-        Object.class,
-        (writer, value) -> {
-          Subtype subtype = Objects.requireNonNull(byClass.get(value.getClass()));
-          writer.writeVarint(subtype.tag());
-          subtype.codec().write(writer, value);
-        },
-        reader -> {
-          int tag = reader.readInt();
-          Subtype subtype = byTag.get(tag);
-          if (subtype == null) {
-            throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
-          }
-          return subtype.codec().read(reader);
-        });
-  }
-
-  /** Returns the classes that {@code type} permits, directly or through sealed subtypes. */
-  private static List<Class<?>> listImplementations(Class<?> type) {
-    return type.isSealed()
-        ? Arrays.stream(type.getPermittedSubclasses())
-            .flatMap(subtype -> listImplementations(subtype).stream())
-            .toList()
-        : List.of(type);
   }
 
   private static <T> Codec<Object> create(

@@ -10,7 +10,7 @@ public enum Feature {
   /** The level of a cluster whose log has no commit of another one. */
   public static final int INITIAL_LEVEL = 1;
 
-  /** The highest level that this build can read and write. */
+  /** The highest level of any feature. */
   public static final int HIGHEST_LEVEL = 2;
 
   private final int level;

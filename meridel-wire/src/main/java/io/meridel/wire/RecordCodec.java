@@ -14,6 +14,9 @@ final class RecordCodec implements Codec<Object> {
   private final List<Codec<Object>> codecs = new ArrayList<>();
   private final Constructor<?> constructor;
 
+  /** The number of components before the first {@link Appended} one. */
+  private final int requiredCount;
+
   RecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     for (RecordComponent component : components) {
@@ -22,6 +25,11 @@ final class RecordCodec implements Codec<Object> {
       accessors.add(accessor);
       codecs.add(DerivedCodecs.derive(component.getGenericType()));
     }
+    requiredCount =
+        (int)
+            Arrays.stream(components)
+                .takeWhile(component -> !component.isAnnotationPresent(Appended.class))
+                .count();
     try {
       constructor =
           type.getDeclaredConstructor(
@@ -47,7 +55,9 @@ final class RecordCodec implements Codec<Object> {
   public Object read(WireReader reader) {
     Object[] arguments = new Object[codecs.size()];
     for (int index = 0; index < arguments.length; index++) {
-      arguments[index] = codecs.get(index).read(reader);
+      // One zero byte is the encoding of each default.
+      boolean isAbsent = index >= requiredCount && !reader.hasRemaining();
+      arguments[index] = codecs.get(index).read(isAbsent ? new WireReader(new byte[1]) : reader);
     }
     try {
       return constructor.newInstance(arguments);

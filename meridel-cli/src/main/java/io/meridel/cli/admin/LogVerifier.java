@@ -23,7 +23,7 @@ final class LogVerifier extends LogTotals {
   public void onCheckpoint(long id, byte[] state) {
     indexOffsetsBySpillId.clear();
     retainedIds = List.of();
-    NodeSnapshot.CODEC.decode(state).localEvents().forEach(this::applyEvent);
+    NodeSnapshot.decode(state).localEvents().forEach(this::applyEvent);
   }
 
   @Override

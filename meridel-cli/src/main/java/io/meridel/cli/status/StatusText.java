@@ -10,10 +10,49 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Formats the JSON status for a terminal. */
-final class StatusText {
+public final class StatusText {
   private static final int MAX_LISTED_NAMES = 12;
 
   private StatusText() {}
+
+  /** Formats the reply to {@code upgrade-status}. */
+  public static String formatUpgrade(JsonNode status) {
+    int level = status.path("featureLevel").asInt();
+    int preparedLevel = status.path("preparedLevel").asInt();
+    return "feature level "
+        + level
+        + (preparedLevel > level
+            ? "; the finalization of level "
+                + preparedLevel
+                + " is waiting for servers with a lower minimum level"
+            : "")
+        + "\n"
+        + formatTable(
+            List.of("SERVER", "SITE", "VERSION", "SUPPORTED LEVEL", "MINIMUM LEVEL", "IN VIEW"),
+            status
+                .path("servers")
+                .valueStream()
+                .map(
+                    server ->
+                        List.of(
+                            getText(server, "id"),
+                            getText(server, "site"),
+                            server.path("version").asText("unknown"),
+                            server.path("supportedLevel").asText("unknown"),
+                            getText(server, "minimumLevel"),
+                            server.path("inView").asBoolean() ? "yes" : "no")));
+  }
+
+  /** Servers before 0.4.0 report no version. */
+  private static String formatRelease(JsonNode status) {
+    return status.has("version")
+        ? "%s, supports feature level %s; the cluster has level %s"
+            .formatted(
+                getText(status, "version"),
+                getText(status, "supportedLevel"),
+                getText(status, "featureLevel"))
+        : "before 0.4.0";
+  }
 
   static String formatServer(JsonNode status) {
     JsonNode log = status.path("log");
@@ -26,6 +65,7 @@ final class StatusText {
                         getText(status, "id"),
                         getText(status, "site"),
                         getText(status, "clusterId"))),
+            List.of("release", formatRelease(status)),
             List.of(
                 "latency p99",
                 "delivery %s, store %s"

@@ -234,7 +234,7 @@ public final class BaselineDownload {
   /** The copy is durable before the adoption, so that a server that is ready can pass it on. */
   private void completeDownload(Download current) {
     current.complete = true;
-    NodeSnapshot baseline = NodeSnapshot.CODEC.decode(current.state);
+    NodeSnapshot baseline = NodeSnapshot.decode(current.state);
     Runnable adopt =
         () -> {
           download = null;

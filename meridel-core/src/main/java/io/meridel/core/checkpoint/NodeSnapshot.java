@@ -8,13 +8,10 @@ import io.meridel.protocol.stream.MessageCounts;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.services.admin.Administration;
 import io.meridel.storage.StreamRange;
+import io.meridel.wire.Appended;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
-import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.WireReader;
-import io.meridel.wire.WireWriter;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -37,29 +34,13 @@ public record NodeSnapshot(
     Custody.Snapshot custody,
     Retention retention,
     Administration.Snapshot administration,
-    List<JournalRecord.Event> localEvents) {
-  private static final Codec<NodeSnapshot> DERIVED_CODEC = Codec.derive(NodeSnapshot.class);
+    @Appended List<JournalRecord.Event> localEvents) {
+  public static final Codec<NodeSnapshot> CODEC = Codec.derive(NodeSnapshot.class);
 
-  /** A checkpoint of 0.1.0 ends before {@code localEvents}, and a zero byte is an empty list. */
-  public static final Codec<NodeSnapshot> CODEC =
-      new Codec<>() {
-        @Override
-        public void write(WireWriter writer, NodeSnapshot value) {
-          DERIVED_CODEC.write(writer, value);
-        }
-
-        @Override
-        public NodeSnapshot read(WireReader reader) {
-          return DERIVED_CODEC.read(reader);
-        }
-
-        @Override
-        public NodeSnapshot decode(byte[] bytes) {
-          return read(
-              new WireReader(
-                  SharedBuffer.wrap(ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 1)))));
-        }
-      };
+  /** Decodes a checkpoint of this server or a peer, and skips the fields of a later release. */
+  public static NodeSnapshot decode(byte[] state) {
+    return CODEC.read(new WireReader(state));
+  }
 
   /** The leading fields of a snapshot, whose size does not depend on the replicated state. */
   public record Head(

@@ -87,6 +87,9 @@ public interface Node {
   /** Returns whether this server has caught up, and the members list it. */
   boolean isServing();
 
+  /** Returns whether this server has been able to store a send at some time since its start. */
+  boolean hasAcceptedSends();
+
   /**
    * Returns {@link #getDelivered}, or null unless this server is serving. It covers every message
    * that a client of this server has received or had acknowledged, apart from held ones.
@@ -209,6 +212,9 @@ public interface Node {
   boolean acceptMove(String server, List<Frontier> cursors, boolean waiting);
 
   NodeStatus getStatus();
+
+  /** Returns the cluster's feature level as this server knows it. Thread-safe. */
+  int getFeatureLevel();
 
   /** Returns the registered service of class {@code type}. */
   <T extends ReplicatedStateMachine> T getService(Class<T> type);

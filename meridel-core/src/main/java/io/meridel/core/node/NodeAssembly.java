@@ -55,6 +55,7 @@ import io.meridel.protocol.subscription.CursorLocator;
 import io.meridel.protocol.subscription.Subscriptions;
 import io.meridel.protocol.view.CurrentView;
 import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.FeatureLevels;
 import io.meridel.services.admin.LocalSettings;
 import io.meridel.services.group.Groups;
 import io.meridel.services.group.JoinQuota;
@@ -268,7 +269,16 @@ public final class NodeAssembly implements ReplicatedState {
     administration = AdminWiring.createAdministration(this);
     services =
         new ServiceRegistry(
-            roster, groups, sessions, losses, gapStarts, siteBarriers, administration);
+            // The first service stops an older build before another decodes a record.
+            new FeatureLevels(
+                context, links, view, syncQueue, initialCatchUp, publishing, administration),
+            roster,
+            groups,
+            sessions,
+            losses,
+            gapStarts,
+            siteBarriers,
+            administration);
   }
 
   private LocalSettings getLocalSettings() {

@@ -56,6 +56,7 @@ public final class ProtocolNode implements Node {
   private final StatusReporter statusReporter;
   private final long incarnation;
   private long nextTickAt;
+  private boolean acceptedSends;
   private volatile boolean servingAfterLastCycle;
 
   /** Recovers from {@code log}. {@code monotonicMicros} is the clock of {@link #setTime}. */
@@ -153,6 +154,7 @@ public final class ProtocolNode implements Node {
     parts.retention.tick();
     parts.services.runTimers();
     statusReporter.tick();
+    acceptedSends = acceptedSends || parts.admission.findSendBlockReason() == null;
   }
 
   private ServerState describeState() {
@@ -283,6 +285,7 @@ public final class ProtocolNode implements Node {
   @Override
   public void onConnected(ServerInfo server, long roundTripMicros) {
     parts.links.onConnected(server, roundTripMicros);
+    parts.services.onConnected(server.computeId());
   }
 
   @Override
@@ -317,6 +320,11 @@ public final class ProtocolNode implements Node {
     return parts.readiness.isReady()
         && parts.readiness.isListed()
         && !parts.roster.isRetired(parts.context.getSelfId());
+  }
+
+  @Override
+  public boolean hasAcceptedSends() {
+    return acceptedSends;
   }
 
   @Override
@@ -467,6 +475,11 @@ public final class ProtocolNode implements Node {
   @Override
   public <T extends ReplicatedStateMachine> T getService(Class<T> type) {
     return parts.services.getService(type);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return context.getFeatureLevel();
   }
 
   @Override

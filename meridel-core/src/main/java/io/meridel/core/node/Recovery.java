@@ -47,7 +47,7 @@ public final class Recovery implements Log.Replay {
 
   @Override
   public void onCheckpoint(byte[] state) {
-    NodeSnapshot snapshot = NodeSnapshot.CODEC.decode(state);
+    NodeSnapshot snapshot = NodeSnapshot.decode(state);
     restoreSnapshot(snapshot);
     snapshot.retention().damaged().forEach(missingBatches::add);
   }

@@ -38,6 +38,7 @@ public final class InitialCatchUp {
   private boolean established;
   private long establishedEndIndex;
   private boolean foundHistory;
+  private boolean founder;
   private boolean warnedOfFile;
   private boolean newServer;
   private long queryId;
@@ -58,6 +59,11 @@ public final class InitialCatchUp {
 
   public boolean isPending() {
     return state == CatchUpState.PENDING;
+  }
+
+  /** Returns whether this process has founded the cluster, alone or with others. */
+  public boolean isFounder() {
+    return founder;
   }
 
   /** Returns whether the members have been found to list this server. */
@@ -118,6 +124,7 @@ public final class InitialCatchUp {
         links.getLivePeers().stream().anyMatch(peer -> peer.getState().established());
     // Until the log has caught up, its roster is that of a cluster file, which may be out of date.
     if (wholeView && (established ? !isPending() : !hasFoundedPeer && mayFound())) {
+      founder |= !established;
       setState(CatchUpState.COMPLETE);
     } else if (!established && (bootstrap || hasFoundedPeer)) {
       setState(CatchUpState.PENDING);
@@ -148,6 +155,7 @@ public final class InitialCatchUp {
     foundHistory |= !sources.isEmpty();
     queryTargets(sources);
     if (discovered && bootstrap && !foundHistory) {
+      founder = true;
       setState(CatchUpState.PARTIAL);
     } else if (discovered
         && !sources.isEmpty()

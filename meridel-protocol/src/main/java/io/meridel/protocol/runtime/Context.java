@@ -30,7 +30,7 @@ public final class Context {
   private long now;
   private long wallMillis;
   private long deadline;
-  private volatile int featureLevel = Feature.HIGHEST_LEVEL;
+  private volatile int featureLevel;
 
   public Context(
       NodeConfig config,
@@ -50,6 +50,7 @@ public final class Context {
     this.log = log;
     this.random = random;
     this.listener = listener;
+    this.featureLevel = config.release().initialLevel();
     // Node time starts at 100 s, so that a time field that is still 0 reads as long ago.
     this.originMicros = monotonicMicros - 100 * SECOND;
     setTime(monotonicMicros, 0);
@@ -110,6 +111,10 @@ public final class Context {
   /** Returns the cluster's feature level as this server knows it. It never falls. Thread-safe. */
   public int getFeatureLevel() {
     return featureLevel;
+  }
+
+  public void setFeatureLevel(int featureLevel) {
+    this.featureLevel = featureLevel;
   }
 
   public ServerInfo getSelf() {

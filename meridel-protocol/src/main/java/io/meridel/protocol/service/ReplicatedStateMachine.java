@@ -34,6 +34,9 @@ public interface ReplicatedStateMachine {
   /** Runs once, after the last record and event of recovery. */
   default void completeRecovery() {}
 
+  /** Reports a new control connection with {@code server}, before any frame from it. */
+  default void onConnected(long server) {}
+
   /** Handles a frame from the server {@code sender} that no part of the protocol consumes. */
   default void onFrame(long sender, PeerFrame frame) {}
 

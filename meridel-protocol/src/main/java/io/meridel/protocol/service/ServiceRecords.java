@@ -2,6 +2,8 @@ package io.meridel.protocol.service;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.SharedBuffer;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,11 @@ public final class ServiceRecords<T> {
     return new ControlRecord.ServiceRecord(service, level, codec.encode(value));
   }
 
-  /** Returns the value in {@code record}, or null if the record is not of this service. */
+  /** Returns the value in {@code record}, or null if it is of another service or an unknown tag. */
   public @Nullable T decodeRecord(ControlRecord record) {
     return record instanceof ControlRecord.ServiceRecord envelope
             && envelope.service().equals(service)
-        ? codec.decode(envelope.payload())
+        ? codec.decodeKnown(SharedBuffer.wrap(ByteBuffer.wrap(envelope.payload())))
         : null;
   }
 }

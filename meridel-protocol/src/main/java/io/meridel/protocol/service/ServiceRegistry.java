@@ -54,6 +54,11 @@ public final class ServiceRegistry implements ReplicatedStateMachine {
   }
 
   @Override
+  public void onConnected(long server) {
+    services.forEach(service -> service.onConnected(server));
+  }
+
+  @Override
   public void onFrame(long sender, PeerFrame frame) {
     services.forEach(service -> service.onFrame(sender, frame));
   }

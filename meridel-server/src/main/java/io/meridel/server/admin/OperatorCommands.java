@@ -15,6 +15,7 @@ import io.meridel.services.admin.Administration;
 import io.meridel.services.admin.BudgetSetting;
 import io.meridel.services.admin.ConfigChange;
 import io.meridel.services.admin.DurableSubscriptions;
+import io.meridel.services.admin.FeatureLevels;
 import io.meridel.services.admin.LossDeclaration;
 import io.meridel.services.admin.RosterChange;
 import io.meridel.wire.ControlRecord;
@@ -65,6 +66,12 @@ public final class OperatorCommands {
     commands.register("cancel-drain", _ -> cancelDrain());
     commands.register("declare-lost", this::declareLost);
     commands.register("poll", this::poll);
+    commands.register(
+        "upgrade-status",
+        _ -> loop.call(node -> node.getService(FeatureLevels.class).createStatus()));
+    commands.register(
+        "finalize-upgrade",
+        _ -> start(_ -> loop.getNode().getService(FeatureLevels.class).startFinalization()));
     commands.register("set-budget", this::setBudget);
     commands.register("replicate-budget", this::replicateBudget);
     commands.register("set-backlog-limit", this::setBacklogLimit);

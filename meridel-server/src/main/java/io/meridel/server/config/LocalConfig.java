@@ -70,7 +70,8 @@ public record LocalConfig(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
             new AddedServersFile(this).isClusterFileOutdated(),
-            readMemoryLimits().computeBacklogBytes()));
+            readMemoryLimits().computeBacklogBytes()),
+        Build.RELEASE);
   }
 
   public MemoryLimits readMemoryLimits() {

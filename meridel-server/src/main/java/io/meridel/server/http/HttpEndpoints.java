@@ -43,8 +43,7 @@ public final class HttpEndpoints {
   CompletableFuture<Response> respond(String path) {
     return switch (path) {
       case "/health" -> CompletableFuture.completedFuture(checkHealth());
-      case "/ready" ->
-          limitWait(loop.call(Node::getStatus).thenApply(HttpEndpoints::describeReadiness));
+      case "/ready" -> limitWait(loop.call(HttpEndpoints::describeReadiness));
       case "/status" ->
           limitWait(
               collector
@@ -85,15 +84,22 @@ public final class HttpEndpoints {
             "the node's thread has not run a cycle for " + stall.toSeconds() + " s");
   }
 
-  private static Response describeReadiness(NodeStatus status) {
+  private static Response describeReadiness(Node node) {
+    NodeStatus status = node.getStatus();
     for (RefusalReason leaving : List.of(RefusalReason.DRAINING, RefusalReason.RETIRED)) {
       if (leaving.getCode().equals(status.refusalReason())) {
         return Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, leaving.getCode());
       }
     }
-    return status.ready()
+    if (!status.ready()) {
+      return Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "catching_up");
+    }
+    return node.hasAcceptedSends()
         ? Response.createText(HttpResponseStatus.OK, "ready")
-        : Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "catching_up");
+        : Response.createText(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            Objects.requireNonNullElse(
+                status.refusalReason(), RefusalReason.NO_SECOND_SERVER.getCode()));
   }
 
   private static CompletableFuture<Response> limitWait(CompletableFuture<Response> response) {

@@ -230,10 +230,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         handleHello(handlerContext, NettyBuffer.wrap(buffer));
         return;
       }
-      received.add(new Received(PeerFrame.CODEC.decode(NettyBuffer.wrap(buffer)), buffer.retain()));
+      PeerFrame frame = PeerFrame.CODEC.decodeKnown(NettyBuffer.wrap(buffer));
+      if (frame != null) {
+        received.add(new Received(frame, buffer.retain()));
+        receivedBytes += FRAME_OVERHEAD_BYTES + buffer.readableBytes();
+      }
       counters.receivedBytes().add((long) Integer.BYTES + buffer.readableBytes());
       counters.receivedFrames().increment();
-      receivedBytes += FRAME_OVERHEAD_BYTES + buffer.readableBytes();
       if (receivedBytes >= DISPATCH_BYTES) {
         dispatchReceived();
       }
@@ -278,21 +281,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleHello(ChannelHandlerContext handlerContext, SharedBuffer bytes) {
-    PeerHello hello = PeerHello.parse(bytes, context.clusterId(), context.self().name());
-    if (listener == null) {
-      throw new MalformedDataException("server " + hello.sender().name() + " sent its hello first");
-    }
-    SslHandler sslHandler = handlerContext.pipeline().get(SslHandler.class);
-    if (sslHandler != null) {
-      String certifiedName = Tls.getCertifiedName(sslHandler);
-      if (!certifiedName.equals(hello.sender().name())) {
-        throw new MalformedDataException(
-            "server " + hello.sender().name() + " presented the certificate of " + certifiedName);
-      }
-      if (!context.revokedKeys().admitPeer(sslHandler, handlerContext.channel())) {
-        throw new MalformedDataException("server " + certifiedName + " presented a revoked key");
-      }
-    }
+    PeerHello hello = acceptHello(handlerContext, bytes);
     remoteHello = hello;
     EpollSocketChannel socket = (EpollSocketChannel) handlerContext.channel();
     // Only the reply to a hello measures the path beyond a proxy.
@@ -318,6 +307,35 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else {
       reportHello();
     }
+  }
+
+  /** Authenticates the sender before it checks the version, which it reports in the status. */
+  private PeerHello acceptHello(ChannelHandlerContext handlerContext, SharedBuffer bytes) {
+    PeerHello.Prefix prefix = PeerHello.Prefix.parse(bytes, context.clusterId());
+    String name = prefix.sender().name();
+    if (listener == null) {
+      throw new MalformedDataException("server " + name + " sent its hello first");
+    }
+    SslHandler sslHandler = handlerContext.pipeline().get(SslHandler.class);
+    if (sslHandler != null) {
+      String certifiedName = Tls.getCertifiedName(sslHandler);
+      if (!certifiedName.equals(name)) {
+        throw new MalformedDataException(
+            "server " + name + " presented the certificate of " + certifiedName);
+      }
+      if (!context.revokedKeys().admitPeer(sslHandler, handlerContext.channel())) {
+        throw new MalformedDataException("server " + certifiedName + " presented a revoked key");
+      }
+    }
+    if (!prefix.hasCommonVersion()) {
+      context.unsupportedPeers().addPeer(name, "peer protocol version " + prefix.lowestVersion());
+      throw new MalformedDataException(
+          "server %s has peer protocol version %d, which is not supported; expected %d"
+              .formatted(name, prefix.lowestVersion(), PeerHello.VERSION));
+    }
+    PeerHello hello = PeerHello.parse(bytes, context.self().name());
+    context.unsupportedPeers().recordRelease(hello, context.loop().getNode().getFeatureLevel());
+    return hello;
   }
 
   private void configureWideArea(EpollSocketChannel socket, Lane lane) {

@@ -26,6 +26,7 @@ record PeerContext(
     FramePool backlogFrames,
     TrafficCounters traffic,
     ThrottledLog warnings,
+    UnsupportedPeers unsupportedPeers,
     RevokedKeys revokedKeys,
     long maxConnectionBytes) {
   /** Encodes this server's hello, on the node's thread. */
@@ -35,15 +36,7 @@ record PeerContext(
     frames.add(
         encoder,
         PeerHello.CODEC,
-        new PeerHello(
-            PeerHello.VERSION,
-            clusterId,
-            self,
-            incarnation,
-            destination,
-            epoch,
-            key.lane(),
-            key.index()));
+        new PeerHello(clusterId, self, incarnation, destination, epoch, key.lane(), key.index()));
     return frames;
   }
 }

@@ -60,6 +60,7 @@ public final class PeerTransport implements Network {
                 config.readMemoryLimits().computeIdleFrameBytes()),
             new TrafficCounters(),
             new ThrottledLog("peer"),
+            new UnsupportedPeers(),
             tls == null ? new RevokedKeys() : tls.getRevokedKeys(),
             tls == null ? Long.MAX_VALUE : maxBytesPerKey);
     connector = new PeerConnector(context, io, tls, config.site().peerProxies());
@@ -71,6 +72,10 @@ public final class PeerTransport implements Network {
   /** Builds the pipeline of a connection that the peer listener has accepted. */
   public void initializeChannel(Channel channel) {
     connector.accept(channel, new InboundListener());
+  }
+
+  public UnsupportedPeers getUnsupportedPeers() {
+    return context.unsupportedPeers();
   }
 
   public TrafficCounters getTraffic() {

@@ -68,6 +68,18 @@ public final class PrometheusMetrics {
             .help("The identity of this server")
             .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(identity))
             .build());
+    metrics.metricSnapshot(
+        InfoSnapshot.builder()
+            .name("meridel_build")
+            .help("The release of this server")
+            .dataPoint(
+                new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", status.version())))
+            .build());
+    addGauge("meridel_feature_level", "The feature level of the cluster", status.featureLevel());
+    addGauge(
+        "meridel_supported_feature_level",
+        "The highest feature level of this build",
+        status.supportedLevel());
     addGauge(
         "meridel_ready", "1 if the server has caught up since its start", node.ready() ? 1 : 0);
     addGauge(

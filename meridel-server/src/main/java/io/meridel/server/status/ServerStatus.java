@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON status: the node's fields and, beside them, those of the process around it.
  *
+ * @param supportedLevel the highest feature level of this build
+ * @param featureLevel the level of the cluster
  * @param clientAddresses the native listener of each server, from the log or the cluster file
  */
 public record ServerStatus(
     @JsonUnwrapped NodeStatus node,
     String clusterId,
+    String version,
+    int supportedLevel,
+    int featureLevel,
     List<Warning> warnings,
     List<SubscriptionLag.Status> slowestSubscriptions,
     RetainedStatus retained,

@@ -4,10 +4,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.meridel.core.node.Node;
 import io.meridel.protocol.NodeStatus;
+import io.meridel.server.config.Build;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.loop.NodeLoop;
 import io.meridel.server.net.IoThreads;
-import io.meridel.server.peer.TrafficCounters;
+import io.meridel.server.peer.PeerTransport;
 import io.meridel.server.security.Tls;
 import io.meridel.server.session.SessionConfig;
 import io.meridel.server.session.SessionServices;
@@ -36,7 +37,7 @@ public final class StatusCollector {
   private final LocalConfig config;
   private final NodeLoop loop;
   private final IoThreads io;
-  private final TrafficCounters traffic;
+  private final PeerTransport transport;
   private final Supplier<SessionServices> sessions;
   private final @Nullable Tls tls;
   private final Supplier<Map<String, String>> clientAddresses;
@@ -45,14 +46,14 @@ public final class StatusCollector {
       LocalConfig config,
       NodeLoop loop,
       IoThreads io,
-      TrafficCounters traffic,
+      PeerTransport transport,
       Supplier<Map<String, String>> clientAddresses,
       @Nullable Tls tls,
       Supplier<SessionServices> sessions) {
     this.config = config;
     this.loop = loop;
     this.io = io;
-    this.traffic = traffic;
+    this.transport = transport;
     this.sessions = sessions;
     this.tls = tls;
     this.clientAddresses = clientAddresses;
@@ -71,7 +72,15 @@ public final class StatusCollector {
     return new ServerStatus(
         node,
         config.cluster().clusterId(),
-        Warnings.listWarnings(node, subscriptions, retained, process.certificateExpirySeconds()),
+        Build.RELEASE.version(),
+        Build.RELEASE.supportedLevel(),
+        loop.getNode().getFeatureLevel(),
+        Warnings.listWarnings(
+            node,
+            subscriptions,
+            retained,
+            process.certificateExpirySeconds(),
+            transport.getUnsupportedPeers().describePeers()),
         subscriptions,
         retained,
         process,
@@ -120,7 +129,8 @@ public final class StatusCollector {
 
   private TrafficStatus collectTraffic() {
     List<LinkTraffic> links = new ArrayList<>();
-    traffic
+    transport
+        .getTraffic()
         .getAll()
         .forEach(
             (key, counters) ->

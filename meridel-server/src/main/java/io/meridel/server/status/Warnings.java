@@ -35,13 +35,15 @@ final class Warnings {
       NodeStatus node,
       List<SubscriptionLag.Status> subscriptions,
       ServerStatus.RetainedStatus retained,
-      @Nullable Long certificateExpirySeconds) {
+      @Nullable Long certificateExpirySeconds,
+      List<String> unsupportedPeers) {
     Warnings checks = new Warnings(node);
     checks.checkSends();
     checks.checkData();
     checks.checkLogSpace();
     checks.checkRetained(retained);
     checks.checkLatency(subscriptions);
+    checks.checkVersions(unsupportedPeers);
     checks.checkPaths();
     checks.checkCertificate(certificateExpirySeconds);
     return checks.warnings.stream()
@@ -127,6 +129,16 @@ final class Warnings {
           code,
           String.format(
               Locale.ROOT, "%s is %.1f s, above the limit of 1 s.", quantity, millis / 1e3));
+    }
+  }
+
+  private void checkVersions(List<String> unsupportedPeers) {
+    if (!unsupportedPeers.isEmpty()) {
+      addWarning(
+          "unsupported_version",
+          "These servers run a release that cannot work with this one: "
+              + String.join(", ", unsupportedPeers)
+              + ".");
     }
   }
 

@@ -283,9 +283,7 @@ class PeerTransportTest {
         };
     ServerInfo info = new ServerInfo(sender, "site", "localhost:1");
     encoder.encode(
-        PeerHello.CODEC,
-        new PeerHello(PeerHello.VERSION, Ids.hashName("rail"), info, 1, "b", 0, lane, 0),
-        output);
+        PeerHello.CODEC, new PeerHello(Ids.hashName("rail"), info, 1, "b", 0, lane, 0), output);
     encoder.encode(
         PeerFrame.CODEC,
         new ReplicationFrame.Transfer(1, TransportFixture.createBatch(1, 20)),

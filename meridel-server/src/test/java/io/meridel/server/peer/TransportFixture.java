@@ -153,6 +153,9 @@ final class TransportFixture implements AutoCloseable {
                 case "getBatchingFactor" -> {
                   return 0.0;
                 }
+                case "getFeatureLevel" -> {
+                  return 1;
+                }
                 case "getIncarnation" -> {
                   return incarnation;
                 }

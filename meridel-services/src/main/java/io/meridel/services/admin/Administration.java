@@ -233,7 +233,7 @@ public final class Administration implements ReplicatedStateMachine {
     drain.tick();
   }
 
-  private long start(Operation operation) {
+  long start(Operation operation) {
     if (leasesById.size() >= MAX_OPERATION_COUNT) {
       throw new AdminException(
           ErrorCode.LIMIT_EXCEEDED,

@@ -28,8 +28,13 @@ public final class ConfigAnnouncer {
     pendingValues.put(key, value);
   }
 
+  /** Returns whether this server has caught up and can store a control record. */
+  boolean canPublish() {
+    return canPublish.getAsBoolean();
+  }
+
   void tick() {
-    if (pendingValues.isEmpty() || !canPublish.getAsBoolean()) {
+    if (pendingValues.isEmpty() || !canPublish()) {
       return;
     }
     pendingValues.forEach(

@@ -32,6 +32,8 @@ public final class RandomRun {
     OPERATIONS,
     /** Work takes CPU time, and there are {@link OverloadFaults}. */
     OVERLOAD,
+    /** A {@link RandomUpgrade}, with the disk faults or the operations. */
+    UPGRADE,
     /** See {@link OutboxWorkload}. */
     OUTBOX
   }
@@ -51,8 +53,14 @@ public final class RandomRun {
     this.seed = seed;
     this.mix = mix == Mix.BASIC && seed % OVERLOAD_SEED_INTERVAL == 0 ? Mix.OVERLOAD : mix;
     this.settings = drawSettings(random, mix == Mix.OUTBOX ? OutboxWorkload.MIN_SERVER_COUNT : 0);
-    settings.changesRoster = mix == Mix.OPERATIONS;
-    if (mix == Mix.DISK_FAULTS || mix == Mix.FULL_LOGS || mix == Mix.WIPES) {
+    settings.changesRoster = mix == Mix.OPERATIONS || (mix == Mix.UPGRADE && random.nextBoolean());
+    if (mix == Mix.UPGRADE) {
+      settings.release = random.nextInt(8) == 0 ? RandomUpgrade.NEW : RandomUpgrade.OLD;
+    }
+    if ((mix == Mix.UPGRADE && !settings.changesRoster)
+        || mix == Mix.DISK_FAULTS
+        || mix == Mix.FULL_LOGS
+        || mix == Mix.WIPES) {
       settings.limitBudget(SMALL_BUDGET_BYTES);
       settings.compression = Compression.NONE;
       settings.bytesPerSecond = Math.max(settings.bytesPerSecond, 2 * SMALL_BUDGET_BYTES);
@@ -145,6 +153,10 @@ public final class RandomRun {
       new OverloadFaults(simulation, faults).start();
     }
     RandomOperations operations = settings.changesRoster ? new RandomOperations(simulation) : null;
+    RandomUpgrade upgrade = mix == Mix.UPGRADE ? new RandomUpgrade(simulation) : null;
+    if (upgrade != null) {
+      upgrade.start();
+    }
     if (settings.trimsHistory) {
       DiskFaults diskFaults = new DiskFaults(simulation);
       diskFaults.start();
@@ -161,6 +173,9 @@ public final class RandomRun {
     } else {
       simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
     }
+    if (upgrade != null) {
+      upgrade.stop();
+    }
     faults.stop();
     if (mix == Mix.BASIC || mix == Mix.OVERLOAD) {
       workload.stopFaults();
@@ -170,6 +185,9 @@ public final class RandomRun {
     workload.stop();
     if (operations != null) {
       operations.finish();
+    }
+    if (upgrade != null) {
+      upgrade.finish();
     }
     if (mix == Mix.WIPES) {
       new SuccessiveWipes(simulation).run();

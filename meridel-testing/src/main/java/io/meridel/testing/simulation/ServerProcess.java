@@ -6,12 +6,15 @@ import io.meridel.protocol.NodeConfig;
 import io.meridel.protocol.NodeListener;
 import io.meridel.protocol.journal.JournalRecord;
 import io.meridel.server.loop.TaskScheduler;
+import io.meridel.services.admin.FeatureLevels;
+import io.meridel.services.admin.UnsupportedLevelException;
 import io.meridel.storage.Log;
 import io.meridel.storage.LogConfig;
 import io.meridel.storage.SegmentedLog;
 import io.meridel.wire.Batch;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Ids;
+import io.meridel.wire.Release;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.BatchAssembler;
 import java.nio.ByteBuffer;
@@ -94,7 +97,8 @@ final class ServerProcess implements NodeListener {
             settings.relayFanout,
             settings.pacedMerges,
             settings.disabledRules,
-            settings.host);
+            settings.host,
+            server.getRelease());
     node =
         new ProtocolNode(
             config,
@@ -104,6 +108,9 @@ final class ServerProcess implements NodeListener {
             environment.random().split(),
             this,
             getMonotonicMicros());
+    if (!server.getRelease().equals(Release.EMBEDDED)) {
+      node.getService(FeatureLevels.class).announceRelease();
+    }
     scheduleWake();
   }
 
@@ -286,6 +293,15 @@ final class ServerProcess implements NodeListener {
   }
 
   private void runCycle() {
+    try {
+      runCycleIfDue();
+    } catch (UnsupportedLevelException refusal) {
+      server.kill();
+      server.reportRefusal(refusal);
+    }
+  }
+
+  private void runCycleIfDue() {
     if (!alive || pauseCount > 0) {
       return;
     }

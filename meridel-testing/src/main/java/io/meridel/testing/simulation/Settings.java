@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.protocol.NodeConfig;
 import io.meridel.protocol.Rule;
+import io.meridel.wire.Release;
 import io.meridel.wire.message.Compression;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -62,6 +64,10 @@ public final class Settings {
 
   public boolean bootstrap;
   public NodeConfig.Host host = NodeConfig.Host.DEFAULT;
+
+  /** The build that each server has at first. */
+  public Release release = Release.EMBEDDED;
+
   public boolean streamPerServer;
   public int relayFanout = 2;
   public boolean pacedMerges = true;
@@ -70,6 +76,10 @@ public final class Settings {
 
   /** Sees each message before it is sent, and may make it retained. */
   Consumer<SentMessage> messageDecorator = _ -> {};
+
+  /** Gets the reason when a process stops or fails to start because of its feature level. */
+  BiConsumer<SimulatedServer, String> refusalListener =
+      (server, reason) -> Environment.require(false, () -> server + " is refused: " + reason);
 
   public Settings(List<Integer> siteSizes) {
     this.siteSizes = List.copyOf(siteSizes);

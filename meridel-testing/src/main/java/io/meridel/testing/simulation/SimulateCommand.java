@@ -104,6 +104,11 @@ public final class SimulateCommand implements Callable<Integer> {
           "Publish through outboxes that crash, move and are restored, with two servers absent.")
   boolean outbox;
 
+  @Option(
+      names = "--upgrade",
+      description = "Upgrade, roll back and finalize, with the disk faults or the operations.")
+  boolean upgrade;
+
   @Option(names = "--retained", description = "Publish retained messages, and check the state.")
   boolean retained;
 
@@ -125,16 +130,16 @@ public final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     if (Collections.frequency(
-            List.of(diskFaults, fullLogs, wipes, operations, overload, outbox), true)
+            List.of(diskFaults, fullLogs, wipes, operations, overload, outbox, upgrade), true)
         > 1) {
       throw new ParameterException(
           spec.commandLine(),
-          "Give at most one of --disk-faults, --wipes, --full-logs, --operations, --overload and --outbox.");
+          "Give at most one of --disk-faults, --wipes, --full-logs, --operations, --overload, --outbox and --upgrade.");
     }
-    if (retained && (operations || outbox)) {
+    if (retained && (operations || upgrade || outbox)) {
       throw new ParameterException(
           spec.commandLine(),
-          "--retained excludes --operations, which declares messages lost, and --outbox, which has its own retained messages.");
+          "--retained excludes --operations and --upgrade, which declare messages lost, and --outbox, which has its own retained messages.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -153,6 +158,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RandomRun.Mix selectMix() {
+    if (upgrade) {
+      return RandomRun.Mix.UPGRADE;
+    }
     if (outbox) {
       return RandomRun.Mix.OUTBOX;
     }

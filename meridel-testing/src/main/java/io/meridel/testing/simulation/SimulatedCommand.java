@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 
 import io.meridel.services.admin.AdminException;
 import io.meridel.services.admin.Administration;
+import io.meridel.services.admin.FeatureLevels;
 import io.meridel.services.admin.LossDeclaration;
 import io.meridel.services.admin.Operation;
 import io.meridel.services.admin.RosterChange;
@@ -63,6 +64,11 @@ public final class SimulatedCommand {
         administration ->
             administration.startRosterChange(
                 new RosterChange.Request(List.of(), names, force, false)));
+  }
+
+  public static SimulatedCommand finalizeUpgrade(Simulation simulation, SimulatedServer at) {
+    return start(
+        simulation, at, _ -> at.getNode().getService(FeatureLevels.class).startFinalization());
   }
 
   /** {@code waitingFor} is as in a status. */

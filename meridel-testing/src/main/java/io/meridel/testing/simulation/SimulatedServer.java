@@ -2,10 +2,12 @@ package io.meridel.testing.simulation;
 
 import io.meridel.core.node.Node;
 import io.meridel.protocol.NodeStatus;
+import io.meridel.services.admin.UnsupportedLevelException;
 import io.meridel.storage.BatchLocation;
 import io.meridel.storage.DiskException;
 import io.meridel.storage.simulated.SimulatedDisk;
 import io.meridel.wire.Ids;
+import io.meridel.wire.Release;
 import io.meridel.wire.ServerInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ public final class SimulatedServer {
   private SimulatedDisk disk;
   private final ObservedDisk observedDisk;
   private @Nullable ServerProcess process;
+  private Release release;
   private boolean hasPower = true;
   private boolean destroyed;
   private boolean dataLost;
@@ -56,6 +59,7 @@ public final class SimulatedServer {
     this.environment = cluster.environment();
     this.info = info;
     this.index = index;
+    this.release = cluster.settings().release;
     this.siteIndex = siteIndex;
     this.disk = new SimulatedDisk(environment.random().split(), this::scheduleDiskEvent);
     this.cpu = new SimulatedCpu(cluster.settings().cpuModel);
@@ -73,14 +77,40 @@ public final class SimulatedServer {
       process = started;
       try {
         started.start();
-      } catch (DiskException refusal) {
+      } catch (DiskException | UnsupportedLevelException refusal) {
         started.stop(true);
         process = null;
         disk.killProcess();
+        if (refusal instanceof UnsupportedLevelException unsupported) {
+          reportRefusal(unsupported);
+          return;
+        }
         throw refusal;
       }
       cluster.oracle().checkRecovery(this);
     }
+  }
+
+  /** Replaces the build, and restarts the process if it is running. */
+  public void installRelease(Release newRelease) {
+    trace("gets release " + newRelease.version());
+    boolean wasRunning = isRunning();
+    if (wasRunning) {
+      kill();
+    }
+    release = newRelease;
+    if (wasRunning) {
+      start();
+    }
+  }
+
+  public Release getRelease() {
+    return release;
+  }
+
+  void reportRefusal(UnsupportedLevelException refusal) {
+    trace("is refused: " + refusal.getMessage());
+    cluster.settings().refusalListener.accept(this, String.valueOf(refusal.getMessage()));
   }
 
   /** Ends the process as SIGKILL does: its sockets close and its unsynced writes stay. */

@@ -175,9 +175,7 @@ class RetainedScenarioTest {
     scenario.runFor(SECOND);
     Log log = parts.context.getLog();
     assertThat(
-            NodeSnapshot.CODEC
-                .decode(log.readCheckpoint(log.listCheckpoints().getLast()))
-                .localEvents())
+            NodeSnapshot.decode(log.readCheckpoint(log.listCheckpoints().getLast())).localEvents())
         .anyMatch(
             event ->
                 event instanceof RetainedUnsaved unsaved

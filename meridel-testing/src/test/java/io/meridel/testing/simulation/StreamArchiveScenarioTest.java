@@ -103,6 +103,6 @@ class StreamArchiveScenarioTest {
 
   private static NodeSnapshot readNewestCheckpoint(SimulatedServer server) {
     Log log = Objects.requireNonNull(server.getProcess()).getLog();
-    return NodeSnapshot.CODEC.decode(log.readCheckpoint(log.listCheckpoints().getLast()));
+    return NodeSnapshot.decode(log.readCheckpoint(log.listCheckpoints().getLast()));
   }
 }

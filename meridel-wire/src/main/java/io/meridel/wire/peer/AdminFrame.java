@@ -84,4 +84,8 @@ public sealed interface AdminFrame extends PeerFrame {
   /** Configuration entries that must take effect before their delivery. */
   @Tag(192)
   record ConfigPush(List<ControlRecord.ConfigEntry> entries) implements AdminFrame {}
+
+  /** The cluster has reached at least this feature level. */
+  @Tag(230)
+  record LevelNotice(int level) implements AdminFrame {}
 }
