@@ -190,13 +190,14 @@ public final class LocalCluster {
    * that are not ready yet, as they may be cut off from the peers that they must catch up with.
    */
   public List<String> startServers(String names) {
-    return startServers(names, JavaCommands.SERVER_MAIN_CLASS);
+    return startServers(names, JavaCommands.SERVER_MAIN_CLASS, List.of());
   }
 
   /**
    * Like {@link #startServers(String)}, with {@code mainClass} in place of that of {@code meridel}.
+   * {@code jvmOptions} override those of the cluster, and may have another class path.
    */
-  public List<String> startServers(String names, String mainClass) {
+  public List<String> startServers(String names, String mainClass, List<String> jvmOptions) {
     List<String> servers = new ArrayList<>(topology.resolveServers(names));
     synchronized (this) {
       directory.runLocked(
@@ -204,7 +205,7 @@ public final class LocalCluster {
             IntStream.range(0, proxies.size())
                 .forEach(index -> processes.requireRunning(formatProxyName(index)));
             servers.removeIf(processes::isRunning);
-            launchServers(servers, mainClass);
+            launchServers(servers, mainClass, jvmOptions);
           });
     }
     requireStatus(servers, "answering", status -> !status.isMissingNode());
@@ -346,7 +347,7 @@ public final class LocalCluster {
       new NetworkFaults(topology, spec.link()).write(directory.getFaultsFile());
       startProxies();
       List<String> servers = topology.getServers();
-      launchServers(servers, JavaCommands.SERVER_MAIN_CLASS);
+      launchServers(servers, JavaCommands.SERVER_MAIN_CLASS, List.of());
       requireStatus(servers, "ready", LocalCluster::isReady);
       waitForStatus(servers, SETTLE_TIMEOUT, LocalCluster::hasFinalView);
     } catch (RuntimeException e) {
@@ -375,9 +376,10 @@ public final class LocalCluster {
     }
   }
 
-  private void launchServers(List<String> servers, String mainClass) {
+  private void launchServers(List<String> servers, String mainClass, List<String> jvmOptions) {
     for (String server : servers) {
       List<String> command = JavaCommands.createServerCommand(directory, spec, server);
+      command.addAll(command.indexOf(JavaCommands.SERVER_MAIN_CLASS), jvmOptions);
       command.set(command.indexOf(JavaCommands.SERVER_MAIN_CLASS), mainClass);
       processes.startProcess(server, command, spec.environment());
     }

@@ -66,7 +66,7 @@ final class BacklogInstaller {
       for (String id : ids) {
         StateFiles.write(GeneratingServer.getSpecFile(configFile, id), backlog.getSpec());
       }
-      cluster.startServers(names, GeneratingServer.class.getName());
+      cluster.startServers(names, GeneratingServer.class.getName(), List.of());
     } else {
       cluster.startServers(names);
     }

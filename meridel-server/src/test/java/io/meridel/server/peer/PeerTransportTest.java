@@ -1,6 +1,7 @@
 package io.meridel.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.meridel.core.node.Node;
 import io.meridel.protocol.Network;
@@ -12,6 +13,8 @@ import io.meridel.server.security.Tls;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
+import io.meridel.wire.WireWriter;
+import io.meridel.wire.peer.AdminFrame;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.PeerFrame;
 import io.meridel.wire.peer.RepairFrame;
@@ -26,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -271,6 +275,68 @@ class PeerTransportTest {
             .containsExactly(sender + ":1", "lost " + sender);
       }
     }
+  }
+
+  @Test
+  void acceptsTheVersionRangeOfLaterReleaseAndSkipsItsUnknownFieldsAndFrames() throws Exception {
+    try (var receiver = new TransportFixture("b")) {
+      WireWriter transfer = new WireWriter();
+      PeerFrame.CODEC.write(
+          transfer, new ReplicationFrame.Transfer(7, TransportFixture.createBatch(1, 20)));
+      byte[] notice = PeerFrame.CODEC.encode(new AdminFrame.LevelNotice(1));
+      byte[] hello = encodeHello(PeerHello.VERSION, PeerHello.VERSION + 1);
+      sendAndClose(
+          receiver,
+          joinFrames(
+              Arrays.copyOf(hello, hello.length + 3),
+              new byte[] {(byte) 0xFF, 0x7F, 1, 2, 3},
+              Arrays.copyOf(notice, notice.length + 3),
+              transfer.joinWithAttachments()));
+      assertThat(receiver.takeEvent()).isEqualTo("a:7");
+      assertThat(receiver.transport.getUnsupportedPeers().describePeers()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PeerHello.VERSION - 1, PeerHello.VERSION + 1})
+  void listsPeerWithoutCommonVersionUntilItIsUpgraded(int version) throws Exception {
+    try (var receiver = new TransportFixture("b");
+        Socket socket =
+            new Socket(
+                InetAddress.getLoopbackAddress(), Address.parse(receiver.info.address()).port())) {
+      socket.getOutputStream().write(joinFrames(encodeHello(version, version)));
+      assertThatThrownBy(() -> socket.getInputStream().read()).hasMessage("Connection reset");
+      assertThat(receiver.transport.getUnsupportedPeers().describePeers())
+          .containsExactly("a (peer protocol version " + version + ")");
+
+      sendAndClose(receiver, encodeHelloAndFrame("a", Lane.CONTROL));
+      assertThat(receiver.takeEvent()).isEqualTo("a:1");
+      assertThat(receiver.transport.getUnsupportedPeers().describePeers()).isEmpty();
+    }
+  }
+
+  private static byte[] encodeHello(int lowestVersion, int highestVersion) {
+    ServerInfo info = new ServerInfo("a", "site", "localhost:1");
+    return PeerHello.CODEC.encode(
+        new PeerHello(
+            lowestVersion,
+            Ids.hashName("rail"),
+            info,
+            1,
+            "b",
+            0,
+            Lane.CONTROL,
+            0,
+            highestVersion,
+            3));
+  }
+
+  private static byte[] joinFrames(byte[]... frames) {
+    ByteBuf stream = Unpooled.buffer();
+    for (byte[] frame : frames) {
+      stream.writeInt(frame.length).writeBytes(frame);
+    }
+    return ByteBufUtil.getBytes(stream);
   }
 
   private static byte[] encodeHelloAndFrame(String sender, Lane lane) {

@@ -35,6 +35,7 @@ final class RandomUpgrade {
   private final Set<String> confirmedNames = new HashSet<>();
 
   private @Nullable SimulatedCommand finalization;
+  private boolean founded;
 
   RandomUpgrade(Simulation simulation) {
     this.simulation = simulation;
@@ -49,7 +50,7 @@ final class RandomUpgrade {
     if (upgrades) {
       repeat(
           Settings.choose(environment.random(), 100, 400) * MILLISECOND, () -> installOnOne(NEW));
-      repeat(Settings.choose(environment.random(), 1, 4) * SECOND, () -> installOnOne(OLD));
+      repeat(Settings.choose(environment.random(), 1, 3, 8) * SECOND, () -> installOnOne(OLD));
       repeat(SECOND / 2, this::startFinalization);
     }
   }
@@ -59,9 +60,6 @@ final class RandomUpgrade {
     simulation
         .getCounters()
         .add("finalizations during faults", upgrades && highestLevels.containsValue(2) ? 1 : 0);
-    simulation.getServers().stream()
-        .filter(server -> server.getRelease().equals(OLD))
-        .forEach(server -> server.installRelease(NEW));
   }
 
   /** Completes the upgrade. The faults and the roster changes must have ended. */
@@ -71,10 +69,11 @@ final class RandomUpgrade {
         SETTLE_TIMEOUT_MICROS,
         () -> {
           if (upgrades) {
+            installOnOne(NEW);
             startFinalization();
           }
           return simulation.getServers().stream()
-              .allMatch(server -> !server.isRunning() || server.getNode().getFeatureLevel() == 2);
+              .allMatch(server -> server.getNode().getFeatureLevel() == 2);
         });
   }
 
@@ -83,7 +82,8 @@ final class RandomUpgrade {
         simulation.getServers().stream()
             .filter(server -> !server.getRelease().equals(release))
             .toList();
-    if (!others.isEmpty()) {
+    // Founders of two releases would start the cluster at the higher level.
+    if (!others.isEmpty() && founded) {
       simulation.getCounters().increment("installations of the " + release.version() + " release");
       environment.drawElement(others).installRelease(release);
     }
@@ -112,6 +112,10 @@ final class RandomUpgrade {
   }
 
   private void checkLevels() {
+    founded =
+        founded
+            || founders.stream()
+                .allMatch(server -> server.isRunning() && server.getNode().isServing());
     for (SimulatedServer server : simulation.getServers()) {
       if (server.isRunning()) {
         FeatureLevels.Status status =

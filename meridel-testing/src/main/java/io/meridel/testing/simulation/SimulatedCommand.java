@@ -82,6 +82,10 @@ public final class SimulatedCommand {
     return start(simulation, at, administration -> administration.startLossDeclaration(request));
   }
 
+  public String getMessage() {
+    return progress.message();
+  }
+
   public boolean isRunning() {
     return progress.state() == Operation.State.RUNNING;
   }

@@ -61,6 +61,18 @@ class RandomRunTest {
         .allMatch(name -> totals.get(name) > 0);
   }
 
+  @Test
+  void upgradeSeedsPassAndCoverTheFinalization() {
+    Counters totals = new Counters();
+    LongStream.rangeClosed(1, 6)
+        .parallel()
+        .mapToObj(seed -> runPassingSeed(seed, RandomRun.Mix.UPGRADE))
+        .toList()
+        .forEach(totals::addAll);
+    assertThat(List.of("installations of the old release", "operator the"))
+        .allMatch(name -> totals.get(name) > 0);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void sameSeedGivesSameRun(long seed) {
