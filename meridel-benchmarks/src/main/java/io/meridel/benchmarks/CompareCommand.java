@@ -1,6 +1,7 @@
 package io.meridel.benchmarks;
 
 import io.meridel.benchmarks.clients.ClientsCommand;
+import io.meridel.benchmarks.http.HttpCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
 import io.meridel.benchmarks.merge.ReplayCommand;
 import io.meridel.benchmarks.subscribers.SubscribersCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Spec;
       ClientsCommand.class,
       SubscribersCommand.class,
       RetainedCommand.class,
+      HttpCommand.class,
       CopiesCommand.class,
       CompressionCommand.class
     },
