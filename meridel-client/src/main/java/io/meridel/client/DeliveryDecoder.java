@@ -7,6 +7,8 @@ import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.MessageUsers;
+import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 
 /** Turns one subscription's delivery frames into messages, and adds them to the causal context. */
@@ -35,7 +37,8 @@ final class DeliveryDecoder {
             delivery.cursorBefore(),
             delivery.viewId(),
             recovered,
-            header.timestampMillis());
+            header.timestampMillis(),
+            MessageUsers.read(header, batch.block())::getUser);
     MessageReader reader = batch.block().createReader();
     MessageIdResolver ids = new MessageIdResolver(header.runs());
     long lastSequence = delivery.firstSequence() + delivery.count() - 1;
@@ -52,6 +55,10 @@ final class DeliveryDecoder {
   }
 
   void decode(ServerFrame.FilteredDelivery delivery) {
+    MessageBlock block = MessageBlock.parse(delivery.block());
+    ByteBuffer trailer = block.findTrailingBytes();
+    long acceptedAtMillis = trailer.remaining() < Long.BYTES ? 0 : trailer.getLong();
+    MessageUsers users = trailer.hasRemaining() ? new MessageUsers(trailer) : MessageUsers.NONE;
     Message.Origin origin =
         new Message.Origin(
             clusterId,
@@ -61,8 +68,9 @@ final class DeliveryDecoder {
             delivery.cursorBefore(),
             delivery.viewId(),
             delivery.recovered(),
-            0);
-    MessageReader reader = MessageBlock.parse(delivery.block()).createReader();
+            acceptedAtMillis,
+            users::getUser);
+    MessageReader reader = block.createReader();
     context.include(delivery.dependencies().advance(delivery.stream(), delivery.lastSequence()));
     for (ServerFrame.SelectedMessage selected : delivery.messages()) {
       reader.advanceTo(reader.getIndex() + 1);

@@ -11,6 +11,8 @@ import io.meridel.wire.message.RetainedMessage;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A delivered message. Its subject, token and cursor are built on request. */
@@ -18,6 +20,10 @@ public final class Message {
   private final Origin origin;
   private final MessageId id;
   private final long streamSequence;
+
+  /** The index in its block. */
+  private final int index;
+
   private final boolean fromState;
   private @Nullable MessageReader reader;
   private byte @Nullable [] subject;
@@ -30,12 +36,14 @@ public final class Message {
     this.id = id;
     this.streamSequence = streamSequence;
     this.reader = reader;
+    this.index = reader.getIndex();
     this.fromState = false;
   }
 
   /** Creates a message of the retained state. */
   Message(long clusterId, RetainedMessage value, Frontier cursor) {
     RetainedMessage.Origin batch = value.origin();
+    String user = value.user();
     this.origin =
         new Origin(
             clusterId,
@@ -45,7 +53,9 @@ public final class Message {
             cursor,
             Ids.NONE,
             false,
-            batch.timestampMillis());
+            batch.timestampMillis(),
+            unused -> user);
+    this.index = 0;
     this.id = value.id();
     this.streamSequence = value.streamSequence();
     this.subject = value.subject().getBytes(StandardCharsets.UTF_8);
@@ -96,8 +106,17 @@ public final class Message {
   }
 
   /**
-   * Returns the sequencer's wall-clock time when it accepted the message into its stream, for
-   * measurements only. A subscription with filters gets 0.
+   * Returns the authenticated user who published the message. It is empty without security, and for
+   * a message that a release before 0.4.0 stored.
+   */
+  public Optional<String> getUser() {
+    return Optional.of(origin.users().apply(index)).filter(user -> !user.isEmpty());
+  }
+
+  /**
+   * Returns the sequencer's wall-clock time when it accepted the message into its stream. Clocks
+   * differ, so it proves no order. A subscription with filters gets 0 from a server before release
+   * 0.4.0.
    */
   public long getAcceptedAtMillis() {
     return origin.acceptedAtMillis();
@@ -172,5 +191,6 @@ public final class Message {
       Frontier cursorBefore,
       long viewId,
       boolean recovered,
-      long acceptedAtMillis) {}
+      long acceptedAtMillis,
+      IntFunction<String> users) {}
 }

@@ -130,7 +130,8 @@ class SubscribingTest {
                 Frontier.EMPTY,
                 rank,
                 new byte[0],
-                new byte[1])));
+                new byte[1],
+                "")));
   }
 
   @Test

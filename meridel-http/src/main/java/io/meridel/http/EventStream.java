@@ -307,6 +307,8 @@ final class EventStream implements Subscriber.Sink {
             message.payload(),
             Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders())),
             header.site(),
+            header.timestampMillis(),
+            message.user(),
             Ids.format(range.viewId()),
             selection.isRecovered(),
             exchange.api.createToken(header.getToken(message.streamSequence())),

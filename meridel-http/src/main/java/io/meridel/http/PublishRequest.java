@@ -106,7 +106,7 @@ final class PublishRequest {
     }
     publisher.publishRuns(
         runs,
-        exchange.getLogin().getPermissions(),
+        exchange.getLogin(),
         refusal -> respond(refusal != null ? addDetail(refusal) : numberingRefusal));
   }
 

@@ -101,6 +101,8 @@ final class RetainedValues {
             message.payload(),
             Header.decodeAll(ByteBuffer.wrap(message.encodedHeaders())),
             message.origin().site(),
+            message.origin().timestampMillis(),
+            message.user(),
             null,
             false,
             exchange.api.createToken(message.computeToken()),

@@ -1,7 +1,7 @@
 package io.meridel.http;
 
 import io.meridel.protocol.Publisher;
-import io.meridel.server.security.Permissions;
+import io.meridel.server.session.Login;
 import io.meridel.server.session.PublishSession;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
@@ -39,7 +39,7 @@ final class RunPublisher implements PublishSession.Listener {
   private String idleIdUser = "";
 
   private static final class Request {
-    final Permissions permissions;
+    final Login login;
     final Listener listener;
     Frontier acknowledgedToken = Frontier.EMPTY;
 
@@ -48,8 +48,8 @@ final class RunPublisher implements PublishSession.Listener {
 
     @Nullable Refusal refusal;
 
-    Request(Permissions permissions, Listener listener) {
-      this.permissions = permissions;
+    Request(Login login, Listener listener) {
+      this.login = login;
       this.listener = listener;
     }
   }
@@ -76,8 +76,8 @@ final class RunPublisher implements PublishSession.Listener {
   }
 
   /** Sets {@link InboundRun#stored} of a prefix of {@code runs}. */
-  void publishRuns(List<InboundRun> runs, Permissions permissions, Listener listener) {
-    request = new Request(permissions, listener);
+  void publishRuns(List<InboundRun> runs, Login login, Listener listener) {
+    request = new Request(login, listener);
     waitingRuns.addAll(runs);
     advance(request);
   }
@@ -135,7 +135,9 @@ final class RunPublisher implements PublishSession.Listener {
           return;
         }
         closeSession();
-        session = new PublishSession(api.services, executor, run.firstId.producer(), this);
+        session =
+            new PublishSession(
+                api.services, executor, run.firstId.producer(), current.login.getUser(), this);
       } else if (session.needsBackpressure()) {
         return;
       }
@@ -145,7 +147,7 @@ final class RunPublisher implements PublishSession.Listener {
         session.markNextRunResent(run.numbering.firstToken());
       }
       session.publish(
-          current.permissions,
+          current.login.getPermissions(),
           run.firstId.sequence(),
           run.getCount(),
           current.acknowledgedToken.join(run.computeToken()),

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message as a subscriber gets it.
  *
+ * @param acceptedAtMillis 0 if unknown
+ * @param user the authenticated publisher, or empty
  * @param viewId null for a message of the retained state, which is in no view
  */
 @SuppressWarnings("ArrayRecordComponent") // The array is never modified or compared.
@@ -18,6 +20,8 @@ public record DeliveredMessage(
     byte[] payload,
     List<Header> headers,
     String site,
+    long acceptedAtMillis,
+    String user,
     @Nullable String viewId,
     boolean recovered,
     Token token,

@@ -5,6 +5,7 @@ import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.Timestamps;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -50,6 +51,12 @@ public final class JsonOutput {
       json.writeEndObject();
     }
     json.writeStringField("site", message.site());
+    if (message.acceptedAtMillis() != 0) {
+      json.writeStringField("acceptedAt", Timestamps.format(message.acceptedAtMillis()));
+    }
+    if (!message.user().isEmpty()) {
+      json.writeStringField("user", message.user());
+    }
     if (message.viewId() == null) {
       json.writeBooleanField("state", true);
     } else {

@@ -303,7 +303,8 @@ final class InboundQueue implements PublishSession.Listener {
           return;
         }
         closePublishSession();
-        publishSession = new PublishSession(services, executor, run.first.producer(), this);
+        publishSession =
+            new PublishSession(services, executor, run.first.producer(), login.getUser(), this);
       }
       publishedRuns.add(waitingRuns.removeFirst());
       nextInPublishSession = run.getNextId();

@@ -28,6 +28,8 @@ final class MeridelProperties {
   static final String ID = "meridel-id";
   static final String TOKEN = "meridel-token";
   static final String CURSOR = "meridel-cursor";
+  static final String ACCEPTED_AT = "meridel-accepted-at";
+  static final String USER = "meridel-user";
   static final String LOST = "meridel-lost";
   static final String HELD = "meridel-held";
 

@@ -6,6 +6,7 @@ import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.message.Timestamps;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
@@ -22,6 +23,7 @@ final class OutboundMessage {
   private final long stream;
   private final long streamSequence;
   private final Frontier dependencies;
+  private final long acceptedAtMillis;
 
   /** Advanced in {@code stream} to a message of the log, it is the cursor after that message. */
   private final Frontier rangeCursor;
@@ -49,6 +51,7 @@ final class OutboundMessage {
     this.stream = selection.range().stream();
     this.streamSequence = content.streamSequence();
     this.dependencies = selection.header().dependencies();
+    this.acceptedAtMillis = selection.header().timestampMillis();
     this.rangeCursor = selection.range().cursorBefore();
     this.rangeFirstSequence = selection.range().firstSequence();
     this.onDropped = null;
@@ -70,12 +73,18 @@ final class OutboundMessage {
     this.stream = value.origin().stream();
     this.streamSequence = value.streamSequence();
     this.dependencies = value.origin().dependencies();
+    this.acceptedAtMillis = value.origin().timestampMillis();
     this.rangeCursor = position;
     this.rangeFirstSequence = streamSequence;
     this.onDropped = onDropped;
     this.content =
         new Delivery.Message(
-            streamSequence, value.id(), value.subject(), value.encodedHeaders(), value.payload());
+            streamSequence,
+            value.id(),
+            value.subject(),
+            value.encodedHeaders(),
+            value.payload(),
+            value.user());
     this.retainFlag = true;
     this.qos = Math.min(match.qos(), HeaderMapping.getQos(decodeHeaders()));
     this.subscriptionIds = match.identifiers();
@@ -167,6 +176,11 @@ final class OutboundMessage {
     }
     losses.forEach(loss -> properties.add(new UserProperty(MeridelProperties.LOST, loss)));
     properties.add(new UserProperty(MeridelProperties.ID, content.id().toString()));
+    properties.add(
+        new UserProperty(MeridelProperties.ACCEPTED_AT, Timestamps.format(acceptedAtMillis)));
+    if (!content.user().isEmpty()) {
+      properties.add(new UserProperty(MeridelProperties.USER, content.user()));
+    }
     Frontier token = dependencies.advance(stream, streamSequence);
     Frontier cursor = cursorOverride != null ? cursorOverride : computeCursorAfter();
     HeaderMapping.addToken(properties, MeridelProperties.TOKEN, new Token(clusterId, token));

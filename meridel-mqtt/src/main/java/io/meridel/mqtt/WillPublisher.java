@@ -123,7 +123,9 @@ final class WillPublisher {
       if (permissions != null) {
         MessageBlockBuilder block = new MessageBlockBuilder();
         block.add(content.subject(), content.encodedHeaders(), ByteBuffer.wrap(content.payload()));
-        session = new PublishSession(services, services.getLoop(), content.producer(), this);
+        session =
+            new PublishSession(
+                services, services.getLoop(), content.producer(), content.user(), this);
         session.publish(permissions, 1, 1, token, block.build());
       } else if (users.findUnavailableReason() != null) {
         will.schedule(RETRY_DELAY_MICROS, this::publish);

@@ -293,6 +293,7 @@ class MqttSubscribeTest {
             "meridel-id",
             "meridel-token",
             "meridel-cursor",
+            "meridel-accepted-at",
             "app-meridel-cursor",
             "note",
             "mqtt-response-topic")

@@ -62,6 +62,11 @@ public interface Publisher {
       return PreviousServers.NONE;
     }
 
+    /** Returns the authenticated user that subscribers see, or an empty string. */
+    default String getUser() {
+      return "";
+    }
+
     /** Returns the fence of a producer whose client resends under new ids, or null. */
     default @Nullable Fence getFence() {
       return null;

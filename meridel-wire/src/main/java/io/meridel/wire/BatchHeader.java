@@ -11,11 +11,13 @@ import java.util.List;
  * @param sideStream whether the stream holds messages with unreachable predecessors
  * @param viewId the sequencer's view when it sealed the batch
  * @param viewMembers the members of that view in the stream's first batch of the view, else empty
- * @param timestampMillis a hybrid timestamp, for scheduling and display only
+ * @param timestampMillis the sequencer's wall clock, but never lower than in the stream's previous
+ *     batch. No guarantee depends on it.
  * @param dependencies the causal predecessors in other streams. In a stream's first batch this is
  *     the opening frontier, and later batches omit the entries that it implies.
  * @param custodians the two servers asked to keep the batch until it is stable
- * @param flaggedAcknowledgedSequence {@link #acknowledgedSequence} and {@link #RETAINED_FLAG}
+ * @param flaggedAcknowledgedSequence {@link #acknowledgedSequence}, {@link #RETAINED_FLAG} and
+ *     {@link #USERS_FLAG}
  * @param runs the names of the messages, in stream order
  * @param controlRecords empty for application messages. Otherwise the batch has no body and each of
  *     its messages is the control record at the same index.
@@ -42,6 +44,9 @@ public record BatchHeader(
    */
   public static final long RETAINED_FLAG = 1L << 62;
 
+  /** Marks a batch whose payload section ends with the users who published its messages. */
+  public static final long USERS_FLAG = 1L << 61;
+
   public BatchHeader {
     if (firstSequence < 1 || firstSequence > Frontier.MAX_SEQUENCE || runs.isEmpty()) {
       throw new IllegalArgumentException(
@@ -52,12 +57,16 @@ public record BatchHeader(
 
   /** Returns the prefix of the stream that two custodians each have confirmed. */
   public long acknowledgedSequence() {
-    return flaggedAcknowledgedSequence & ~RETAINED_FLAG;
+    return flaggedAcknowledgedSequence & ~(RETAINED_FLAG | USERS_FLAG);
   }
 
   /** Returns whether the body has retained messages, and ends with their contexts. */
   public boolean hasRetained() {
     return (flaggedAcknowledgedSequence & RETAINED_FLAG) != 0;
+  }
+
+  public boolean hasUsers() {
+    return (flaggedAcknowledgedSequence & USERS_FLAG) != 0;
   }
 
   /** Counts the messages, in constant time. */

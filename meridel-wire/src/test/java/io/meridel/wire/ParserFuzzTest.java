@@ -121,7 +121,8 @@ class ParserFuzzTest {
             FRONTIER,
             6,
             new byte[2],
-            new byte[3]);
+            new byte[3],
+            "app");
     assertThat(
             countRejections(
                 RetainedPage.encodeMessages(List.of(message, message)),

@@ -49,6 +49,8 @@ final class JsonLinesWriter {
             message.getPayload(),
             message.getHeaders(),
             message.getSite(),
+            message.getAcceptedAtMillis(),
+            message.getUser().orElse(""),
             message.isFromState() ? null : message.getViewId(),
             message.isRecovered(),
             message.getToken(),

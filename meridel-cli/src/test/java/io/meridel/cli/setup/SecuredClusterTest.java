@@ -27,6 +27,7 @@ import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
 import io.meridel.server.security.Credentials;
 import io.meridel.server.security.SecurityDirectory;
+import io.meridel.wire.message.Header;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -36,6 +37,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
@@ -397,6 +399,55 @@ class SecuredClusterTest {
         "[{'subject':'crew/http','payload':'','producer':%s,'sequence':1,'firstToken':%s,'resend':true}]"
             .formatted(producer.get("producer"), producer.get("token"));
     assertThat(post("/v1/messages", "crew", resend).body()).contains("issued to this user");
+  }
+
+  @Test
+  void everyDeliveryNamesItsPublisherAndItsTime() throws Exception {
+    long startMillis = System.currentTimeMillis();
+    try (MeridelClient crew = connect(1, "crew");
+        MeridelClient app = connect(0, "app")) {
+      List<BlockingQueue<Message>> queues = new ArrayList<>();
+      for (String filter : List.of("#", "crew/signed/+")) {
+        BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
+        queues.add(queue);
+        app.subscribe(new SubscriptionOptions().addFilter(filter).startAtLatest(), queue::add);
+      }
+      OutgoingMessage forged =
+          OutgoingMessage.of("crew/signed/native", new byte[1])
+              .withHeaders(List.of(new Header("meridel-user", "admin")))
+              .withRetain();
+      assertThat(crew.publish(forged).get()).isInstanceOf(PublishOutcome.Stored.class);
+      post(
+          "/v1/messages",
+          "app",
+          "[{'subject':'crew/signed/http','payload':'x','retain':true,'user':'admin'}]");
+
+      for (BlockingQueue<Message> queue : queues) {
+        List<Message> messages = List.of(queue.take(), queue.take());
+        assertThat(messages)
+            .extracting(message -> message.getUser().orElseThrow())
+            .containsExactlyInAnyOrder("crew", "app");
+        assertThat(messages)
+            .allSatisfy(
+                message ->
+                    assertThat(message.getAcceptedAtMillis())
+                        .isBetween(startMillis - 1_000, System.currentTimeMillis() + 1_000));
+      }
+      assertThat(app.getRetainedState("crew/signed/+").messages())
+          .extracting(message -> message.getSubject() + " " + message.getUser().orElseThrow())
+          .containsExactlyInAnyOrder("crew/signed/native crew", "crew/signed/http app");
+      JsonNode state =
+          new ObjectMapper()
+              .readTree(
+                  fetch("/v1/retained?subject=crew/signed/native", formatLogin("app")).body());
+      assertThat(state.at("/messages/0/user").asText()).isEqualTo("crew");
+      assertThat(Instant.parse(state.at("/messages/0/acceptedAt").asText()).toEpochMilli())
+          .isEqualTo(
+              app.getRetainedState("crew/signed/native")
+                  .messages()
+                  .getFirst()
+                  .getAcceptedAtMillis());
+    }
   }
 
   @Test

@@ -93,6 +93,7 @@ final class HeldRouter {
               last ? runs.missing() : Frontier.EMPTY,
               runs.producerGap(),
               submission.run(),
+              submission.user(),
               submission.block());
       if (remote != null) {
         remote.send(Lane.LIVE, forward);

@@ -43,7 +43,11 @@ final class InboundHeldRoute {
     forward.block().retain();
     incomplete.add(
         new Submission(
-            forward.run(), List.of(), forward.block(), receipt -> sendReceipt(index, receipt)));
+            forward.run(),
+            forward.user(),
+            List.of(),
+            forward.block(),
+            receipt -> sendReceipt(index, receipt)));
     if (!forward.endsGroup()) {
       return null;
     }

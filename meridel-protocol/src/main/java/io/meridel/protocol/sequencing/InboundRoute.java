@@ -55,7 +55,11 @@ final class InboundRoute {
       }
       writer.append(
           new Submission(
-              forward.run(), forward.controlRecords(), forward.block(), this::addReceipt),
+              forward.run(),
+              forward.user(),
+              forward.controlRecords(),
+              forward.block(),
+              this::addReceipt),
           dependencies,
           epoch);
       forward.block().release();

@@ -34,6 +34,7 @@ final class LocalControlWriter {
     unacknowledged.add(
         new Submission(
             new ProducerRun(ProducerId.generateControl(random), 1, 1),
+            "",
             List.of(record),
             Publishing.NO_BLOCK,
             receipt -> {

@@ -45,6 +45,7 @@ final class PublishSession implements Publisher {
   private final Context context;
   private final Admission admission;
   private final ProducerId producer;
+  private final String user;
   private final boolean predecessorInToken;
   private final Listener listener;
   private final ArrayDeque<Entry> submitted = new ArrayDeque<>();
@@ -78,6 +79,7 @@ final class PublishSession implements Publisher {
       Context context,
       Admission admission,
       ProducerId producer,
+      String user,
       boolean predecessorInToken,
       Listener listener) {
     this.publishing = publishing;
@@ -85,6 +87,7 @@ final class PublishSession implements Publisher {
     this.context = context;
     this.admission = admission;
     this.producer = producer;
+    this.user = user;
     this.predecessorInToken = predecessorInToken;
     this.listener = listener;
     this.outcomes = new OutcomeQueue(context, publishing.getFirstCopySearch(), listener);
@@ -346,6 +349,7 @@ final class PublishSession implements Publisher {
     long submittedGeneration = generation;
     return new Submission(
         entry.run(),
+        user,
         entry.controlRecords(),
         entry.block(),
         receipt -> {

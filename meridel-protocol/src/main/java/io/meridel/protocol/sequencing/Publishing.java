@@ -132,6 +132,7 @@ public final class Publishing {
             context,
             admission,
             controlProducer,
+            "",
             false,
             new ControlListener());
   }
@@ -185,6 +186,7 @@ public final class Publishing {
             context,
             admission,
             producer,
+            client.getUser(),
             client.isPredecessorInToken(),
             outcomes);
     if (fence != null) {

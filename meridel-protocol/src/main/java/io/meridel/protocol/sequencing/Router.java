@@ -121,6 +121,7 @@ final class Router {
               routerIndex == FENCED_INDEX ? remote.getPingTimestamp() : 0,
               changed,
               submission.run(),
+              submission.user(),
               submission.controlRecords(),
               submission.block()));
     } else if (local != null) {
@@ -128,6 +129,7 @@ final class Router {
       local.append(
           new Submission(
               submission.run(),
+              submission.user(),
               submission.controlRecords(),
               submission.block(),
               receipt -> {

@@ -101,7 +101,11 @@ final class SideStream {
           };
       writer.append(
           new Submission(
-              submission.run(), submission.controlRecords(), submission.block(), callback),
+              submission.run(),
+              submission.user(),
+              submission.controlRecords(),
+              submission.block(),
+              callback),
           dependencies,
           Ids.NONE);
     }

@@ -108,6 +108,7 @@ final class SideStreams {
     Submission submission =
         new Submission(
             new ProducerRun(producer, 1, 1),
+            "",
             List.of(barrier),
             Publishing.NO_BLOCK,
             receipt -> onStored.accept(receipt.computeToken(1)));

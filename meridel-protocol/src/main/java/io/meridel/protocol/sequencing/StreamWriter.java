@@ -312,6 +312,7 @@ final class StreamWriter {
     encoder.encode(
         header,
         control ? List.of() : blocks,
+        header.hasUsers() ? submissions.stream().map(Submission::user).toList() : List.of(),
         batch -> {
           blocks.forEach(SharedBuffer::release);
           budget.addEncodingBytes(-encodingBytes);
@@ -328,8 +329,11 @@ final class StreamWriter {
     timestampMillis = Math.max(timestampMillis, context.getWallMillis());
     List<Long> viewMembers = viewId == view.getId() ? List.of() : view.getMembers();
     viewId = view.getId();
-    boolean hasRetained =
-        submissions.stream().anyMatch(submission -> RetainedBlocks.isEnvelope(submission.block()));
+    long flags = 0;
+    for (Submission submission : submissions) {
+      flags |= RetainedBlocks.isEnvelope(submission.block()) ? BatchHeader.RETAINED_FLAG : 0;
+      flags |= submission.user().isEmpty() ? 0 : BatchHeader.USERS_FLAG;
+    }
     return new BatchHeader(
         stream,
         nextSequence,
@@ -341,7 +345,7 @@ final class StreamWriter {
         timestampMillis,
         dependencies,
         custodians,
-        tracker.getAcknowledgedSequence() | (hasRetained ? BatchHeader.RETAINED_FLAG : 0),
+        tracker.getAcknowledgedSequence() | flags,
         submissions.stream().map(Submission::run).toList(),
         submissions.stream().flatMap(submission -> submission.controlRecords().stream()).toList());
   }

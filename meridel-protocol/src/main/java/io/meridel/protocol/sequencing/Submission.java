@@ -10,12 +10,14 @@ import java.util.function.Consumer;
 /**
  * One run on its way into a stream.
  *
+ * @param user the authenticated publisher, or empty
  * @param controlRecords the run's messages if they are control records, else empty
  * @param block the run's application messages, else empty
  * @param onStored called once if the run is acknowledged
  */
 record Submission(
     ProducerRun run,
+    String user,
     List<ControlRecord> controlRecords,
     SharedBuffer block,
     Consumer<Receipt> onStored) {

@@ -76,7 +76,8 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
   }
 
   @Override
-  public void encode(BatchHeader header, List<SharedBuffer> blocks, Consumer<Batch> consumer) {
+  public void encode(
+      BatchHeader header, List<SharedBuffer> blocks, List<String> users, Consumer<Batch> consumer) {
     long inputBytes = blocks.stream().mapToLong(SharedBuffer::size).sum();
     Consumer<Batch> callback =
         batch -> {
@@ -89,7 +90,7 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
           consumer.accept(batch);
         };
     if (inputBytes <= maxInlineBytes) {
-      assemble(assembler.get(), header, blocks, callback);
+      assemble(assembler.get(), header, blocks, users, callback);
       return;
     }
     List<SharedBuffer> retained = List.copyOf(blocks);
@@ -98,7 +99,12 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
         () -> {
           boolean isThorough = thoroughPermit.tryAcquire();
           try {
-            assemble(isThorough ? thoroughAssembler : assembler.get(), header, retained, callback);
+            assemble(
+                isThorough ? thoroughAssembler : assembler.get(),
+                header,
+                retained,
+                users,
+                callback);
           } catch (RuntimeException | Error error) {
             // The stream cannot continue past a missing batch, so the node's loop must fail.
             nodeLoop.execute(
@@ -126,11 +132,13 @@ public final class PooledBatchEncoder implements BatchEncoder, AutoCloseable {
       BatchAssembler batchAssembler,
       BatchHeader header,
       List<SharedBuffer> blocks,
+      List<String> users,
       Consumer<Batch> callback) {
     SharedBuffer[] bytes = new SharedBuffer[1];
     batchAssembler.assemble(
         header,
         blocks,
+        users,
         length -> {
           bytes[0] = NettyBuffer.wrap(allocator.directBuffer(length, length).writerIndex(length));
           return bytes[0].getView();

@@ -1,14 +1,17 @@
 package io.meridel.server.session;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.BatchHeader;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.MessageUsers;
 import io.meridel.wire.message.SubjectFilter;
 import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the subjects of a delivered range. The batch is decompressed when the first message is
@@ -18,15 +21,20 @@ final class BatchScanner {
   private static final int MAX_REUSED_BYTES = 4 << 20;
   private static final FastThreadLocal<byte[]> SCRATCH = new FastThreadLocal<>();
 
+  private final BatchHeader header;
+  private final MessageBlock body;
   private final MessageReader reader;
   private final MessageIdResolver ids;
   private final long batchSequence;
   private final int endIndex;
+  private @Nullable MessageUsers users;
   private int nextIndex;
 
   BatchScanner(Delivery.WholeBatch delivery) {
     Batch batch = delivery.batch();
-    reader = MessageBlock.parseBody(batch.getBody(), BatchScanner::getScratch).createReader();
+    header = batch.header();
+    body = MessageBlock.parseBody(batch.getBody(), BatchScanner::getScratch);
+    reader = body.createReader();
     ids = new MessageIdResolver(batch.header().runs());
     batchSequence = batch.header().firstSequence();
     nextIndex = Math.toIntExact(delivery.range().firstSequence() - batchSequence);
@@ -77,9 +85,14 @@ final class BatchScanner {
   Delivery.Message copyMessage() {
     byte[] headers = new byte[reader.getHeadersLength()];
     reader.getHeadersView().get(headers);
-
+    users = users != null ? users : MessageUsers.read(header, body);
     return new Delivery.Message(
-        getStreamSequence(), resolveId(), reader.getSubject(), headers, reader.copyPayload());
+        getStreamSequence(),
+        resolveId(),
+        reader.getSubject(),
+        headers,
+        reader.copyPayload(),
+        users.getUser(reader.getIndex()));
   }
 
   private static byte[] getScratch(int length) {

@@ -1,6 +1,5 @@
 package io.meridel.server.session;
 
-import io.meridel.server.security.Authenticator;
 import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.netty.channel.Channel;
@@ -116,9 +115,8 @@ public final class ClientChannel {
       throw new SessionException(
           ErrorCode.LIMIT_EXCEEDED, count + " client connections exceed maxConnections " + limit);
     }
-    boolean isUserVerified = !services.getAuthenticator().equals(Authenticator.ALLOW_ALL);
     if (frameLimiter != null) {
-      frameLimiter.setBudget(services.partialFrames.getShare(isUserVerified ? user : ""));
+      frameLimiter.setBudget(services.partialFrames.getShare(services.selectVerifiedUser(user)));
     }
   }
 

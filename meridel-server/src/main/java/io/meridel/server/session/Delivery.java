@@ -86,10 +86,17 @@ public sealed interface Delivery {
   /**
    * A matched message. It is a copy on the heap that all its subscribers share, so a slow one keeps
    * only its own messages alive and not their batches.
+   *
+   * @param user the authenticated publisher, or empty
    */
   @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
   record Message(
-      long streamSequence, MessageId id, String subject, byte[] encodedHeaders, byte[] payload) {
+      long streamSequence,
+      MessageId id,
+      String subject,
+      byte[] encodedHeaders,
+      byte[] payload,
+      String user) {
     public int computeBytes() {
       return OVERHEAD_BYTES + subject.length() + encodedHeaders.length + payload.length;
     }

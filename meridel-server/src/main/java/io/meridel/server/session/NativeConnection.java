@@ -54,7 +54,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
   private long partialFrameNanos;
 
   private record Session(
-      int version, ProducerId producer, Permissions permissions, NativeRequests requests) {}
+      int version,
+      ProducerId producer,
+      String user,
+      Permissions permissions,
+      NativeRequests requests) {}
 
   private NativeConnection(Channel channel, SessionServices services) {
     this.services = services;
@@ -199,6 +203,7 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
         new Session(
             hello.version(),
             producer,
+            hello.user(),
             permissions,
             new NativeRequests(
                 services, client, output, permissions, hello.user(), producer, hello.version()));
@@ -276,7 +281,11 @@ public final class NativeConnection extends SimpleChannelInboundHandler<ByteBuf>
       sessionNumber = number;
       publishSession =
           new PublishSession(
-              services, client.getChannel().eventLoop(), session.producer, new OutcomeWriter());
+              services,
+              client.getChannel().eventLoop(),
+              session.producer,
+              session.user,
+              new OutcomeWriter());
     }
     return publishSession;
   }

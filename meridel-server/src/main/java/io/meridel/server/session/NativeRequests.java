@@ -66,6 +66,7 @@ final class NativeRequests {
   private ClientFrame currentFrame = NO_FRAME;
 
   private boolean movable;
+  private boolean acceptsRetainedUsers;
 
   NativeRequests(
       SessionServices services,
@@ -162,6 +163,7 @@ final class NativeRequests {
                       request,
                       new DurableSubscriptions.Resumption(
                           identity, attachmentNumber, checkToken(skipped), acknowledged)));
+      case ClientFrame.AcceptRetainedUsers _ -> acceptsRetainedUsers = true;
       case ClientFrame.GetRetained request ->
           beginRequest(request.id(), () -> sendRetained(request, List.of()));
       case ClientFrame.RepeatRetained(ClientFrame.GetRetained request, List<Long> viewMembers) ->
@@ -310,7 +312,14 @@ final class NativeRequests {
         snapshot -> {
           RetainedTransfer transfer =
               new RetainedTransfer(
-                  id, client, output, unsentLimiter, snapshot, filters, () -> endRequest(id));
+                  id,
+                  client,
+                  output,
+                  unsentLimiter,
+                  snapshot,
+                  filters,
+                  acceptsRetainedUsers,
+                  () -> endRequest(id));
           transfers.add(transfer);
           cancellations.put(
               id,

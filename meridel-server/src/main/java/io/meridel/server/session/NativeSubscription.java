@@ -8,6 +8,7 @@ import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
+import io.meridel.wire.message.MessageUsers;
 import io.meridel.wire.message.SubjectFilter;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -201,7 +202,9 @@ final class NativeSubscription implements Subscriber.Sink {
     MessageBlockBuilder builder = BUILDER.get();
     builder.clear();
     List<ServerFrame.SelectedMessage> names = new ArrayList<>(selection.messages().size());
+    List<String> messageUsers = new ArrayList<>(selection.messages().size());
     for (Delivery.Message message : selection.messages()) {
+      messageUsers.add(message.user());
       builder.add(
           message.subject().getBytes(StandardCharsets.UTF_8),
           message.encodedHeaders(),
@@ -211,9 +214,12 @@ final class NativeSubscription implements Subscriber.Sink {
               message.streamSequence(), message.id().producer(), message.id().sequence()));
     }
     Subscription.Messages range = selection.range();
-    ByteBuf block = client.getChannel().alloc().directBuffer(builder.size());
+    byte[] users = MessageUsers.encode(messageUsers, _ -> 1);
+    ByteBuf block =
+        client.getChannel().alloc().directBuffer(builder.size() + Long.BYTES + users.length);
     try {
       builder.getSections().forEach(block::writeBytes);
+      block.writeLong(selection.header().timestampMillis()).writeBytes(users);
       sendEvent(
           new ServerFrame.FilteredDelivery(
               id,

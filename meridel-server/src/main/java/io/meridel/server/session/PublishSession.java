@@ -42,6 +42,7 @@ public final class PublishSession {
   private final NodeLoop loop;
   private final Executor executor;
   private final ProducerId producer;
+  private final String user;
   private final Listener listener;
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
   private RetainedBlocks.Context nextRetainedContext = RetainedBlocks.Context.EMPTY;
@@ -114,7 +115,12 @@ public final class PublishSession {
       @Nullable InvalidMessageException quotaError) {}
 
   public PublishSession(
-      SessionServices services, Executor executor, ProducerId producer, Listener listener) {
+      SessionServices services,
+      Executor executor,
+      ProducerId producer,
+      String user,
+      Listener listener) {
+    this.user = services.selectVerifiedUser(user);
     this.services = services;
     this.loop = services.getLoop();
     this.executor = executor;
@@ -362,6 +368,11 @@ public final class PublishSession {
     @Override
     public void onWaiting(int newWindowBytes) {
       Tasks.post(executor, () -> handleWaiting(newWindowBytes));
+    }
+
+    @Override
+    public String getUser() {
+      return user;
     }
 
     @Override

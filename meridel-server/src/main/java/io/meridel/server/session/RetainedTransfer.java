@@ -22,6 +22,7 @@ final class RetainedTransfer {
   private final UnsentLimiter unsentLimiter;
   private final StateScan scan;
   private final Frontier cursor;
+  private final boolean withUsers;
   private final Runnable onComplete;
 
   /** The rest of the subjects that were read. One subject can exceed a page. */
@@ -37,8 +38,10 @@ final class RetainedTransfer {
       UnsentLimiter unsentLimiter,
       RetainedSnapshot snapshot,
       List<SubjectFilter> filters,
+      boolean withUsers,
       Runnable onComplete) {
     this.id = id;
+    this.withUsers = withUsers;
     this.client = client;
     this.output = output;
     this.unsentLimiter = unsentLimiter;
@@ -77,7 +80,7 @@ final class RetainedTransfer {
       messages.add(unsent.remove());
       byteCount += messages.getLast().computeBytes();
     }
-    byte[] page = RetainedPage.encodeMessages(messages);
+    byte[] page = RetainedPage.encodeMessages(messages, withUsers);
     boolean last = unsent.isEmpty() && scan.isFinished();
     output.send(new ServerFrame.RetainedValues(id, last, last ? cursor : Frontier.EMPTY, page));
     if (last) {

@@ -121,6 +121,11 @@ public final class SessionServices implements AutoCloseable {
     return config;
   }
 
+  /** Returns an accepted {@code user}, or an empty string if any client could have that name. */
+  String selectVerifiedUser(String user) {
+    return authenticator.equals(Authenticator.ALLOW_ALL) ? "" : user;
+  }
+
   public Authenticator getAuthenticator() {
     return authenticator;
   }

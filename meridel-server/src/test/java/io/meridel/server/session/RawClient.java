@@ -98,8 +98,11 @@ record RawClient(Socket socket) {
     while (sequences.size() < count) {
       switch (receive(ServerFrame.class)) {
         case ServerFrame.FilteredDelivery delivery -> {
+          // The batch's timestamp follows the messages.
           MessageBlock.validate(
-              delivery.block(), delivery.messages().size(), MessageLimits.DEFAULT);
+              delivery.block().slice(0, delivery.block().size() - Long.BYTES),
+              delivery.messages().size(),
+              MessageLimits.DEFAULT);
           delivery.messages().forEach(message -> sequences.add(message.streamSequence()));
         }
         case ServerFrame.BatchDelivery delivery -> {

@@ -45,7 +45,8 @@ class RetainedQuotaTest {
             Frontier.EMPTY,
             0,
             Header.encodeAll(List.of(RetainedBlocks.MARKER)),
-            new byte[3000]));
+            new byte[3000],
+            ""));
 
     assertThatCode(() -> reserveValue("a", 3000)).doesNotThrowAnyException();
     assertThatThrownBy(() -> reserveValue("a", 3016)).hasMessageContaining("16 more bytes");

@@ -33,7 +33,8 @@ public final class FakeRetainedSource implements RetainedSource {
             Frontier.EMPTY,
             header.firstSequence(),
             Header.encodeAll(reader.getHeaders()),
-            reader.copyPayload());
+            reader.copyPayload(),
+            "");
     retainValue(value);
   }
 

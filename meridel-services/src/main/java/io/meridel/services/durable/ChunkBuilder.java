@@ -8,10 +8,12 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
 import io.meridel.wire.message.BatchAssembler;
 import io.meridel.wire.message.Compression;
+import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageIdResolver;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.MessageUsers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the content of one spill file. One disk thread at a time uses it. */
 final class ChunkBuilder {
@@ -64,7 +67,8 @@ final class ChunkBuilder {
       Predicate<String> isNeeded,
       BatchAssembler assembler) {
     ExcerptWriter writer = new ExcerptWriter(source, assembler);
-    source.forEachMatch(
+    SourceBatch.forEachMatch(
+        writer.body,
         trie,
         (reader, filters) -> {
           filters.removeIf(isNeeded.negate());
@@ -161,6 +165,9 @@ final class ChunkBuilder {
     private final MessageIdResolver ids;
     private final MessageBlockBuilder block = new MessageBlockBuilder();
     private final List<ProducerRun> runs = new ArrayList<>();
+    private final List<String> runUsers = new ArrayList<>();
+    private final MessageBlock body;
+    private @Nullable MessageUsers users;
     private int firstIndex;
     private int messageCount;
 
@@ -168,6 +175,7 @@ final class ChunkBuilder {
       this.source = source;
       this.header = source.batch().header();
       this.assembler = assembler;
+      this.body = source.parseBody();
       this.ids = new MessageIdResolver(header.runs());
     }
 
@@ -176,6 +184,7 @@ final class ChunkBuilder {
       int omittedCount = reader.getIndex() - firstIndex - block.getCount();
       if (omittedCount > 0) {
         runs.add(new ProducerRun(OMITTED_PRODUCER, 1, omittedCount));
+        runUsers.add(runUsers.getLast());
         for (int count = 0; count < omittedCount; count++) {
           block.add(NO_BYTES, NO_BYTES, ByteBuffer.wrap(NO_BYTES));
         }
@@ -185,6 +194,8 @@ final class ChunkBuilder {
       int byteCount = block.size() - previousSize;
       MessageId id = ids.resolveId(reader.getIndex());
       runs.add(new ProducerRun(id.producer(), id.sequence(), 1));
+      users = users != null ? users : MessageUsers.read(header, body);
+      runUsers.add(users.getUser(reader.getIndex()));
       messageBytes += byteCount;
       for (String filter : filters) {
         recordMatch(filter, header.stream(), header.firstSequence() + reader.getIndex(), byteCount);
@@ -210,11 +221,11 @@ final class ChunkBuilder {
               header.timestampMillis(),
               header.dependencies(),
               List.of(),
-              0,
+              header.hasUsers() ? BatchHeader.USERS_FLAG : 0,
               List.copyOf(runs),
               List.of());
       ByteBuffer assembled =
-          assembler.assemble(excerptHeader, List.of(block.build()), ByteBuffer::allocate);
+          assembler.assemble(excerptHeader, List.of(block.build()), runUsers, ByteBuffer::allocate);
       byte[] bytes = new byte[assembled.remaining()];
       assembled.get(bytes);
       addEntry(
@@ -222,6 +233,7 @@ final class ChunkBuilder {
               source.cursorBefore(), source.viewId(), source.nextViewId(), bytes));
       block.clear();
       runs.clear();
+      runUsers.clear();
       messageCount = 0;
     }
   }

@@ -23,9 +23,14 @@ record SourceBatch(
     Frontier cursorBefore, long viewId, long nextViewId, BitSet duplicates, Batch batch) {
   /** Passes each message that matches to {@code visitor}, which borrows the list of its filters. */
   void forEachMatch(FilterTrie<String> trie, BiConsumer<MessageReader, List<String>> visitor) {
+    forEachMatch(parseBody(), trie, visitor);
+  }
+
+  static void forEachMatch(
+      MessageBlock body, FilterTrie<String> trie, BiConsumer<MessageReader, List<String>> visitor) {
     List<String> filters = new ArrayList<>();
     Consumer<String> collector = filters::add;
-    MessageReader reader = MessageBlock.parseBody(batch.getBody()).createReader();
+    MessageReader reader = body.createReader();
     SubjectLevels levels = new SubjectLevels();
     while (reader.advance()) {
       filters.clear();
@@ -36,6 +41,10 @@ record SourceBatch(
         visitor.accept(reader, filters);
       }
     }
+  }
+
+  MessageBlock parseBody() {
+    return MessageBlock.parseBody(batch.getBody());
   }
 
   static SourceBatch parseExcerpt(SpillEntry.Excerpt excerpt) {

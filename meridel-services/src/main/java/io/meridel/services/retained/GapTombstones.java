@@ -58,7 +58,8 @@ final class GapTombstones {
             Frontier.EMPTY,
             copy.deliveryRank(),
             NO_HEADERS,
-            PAYLOAD);
+            PAYLOAD,
+            "");
     List<RetainedMessage> result = new ArrayList<>(tombstones);
     result.removeIf(
         tombstone ->

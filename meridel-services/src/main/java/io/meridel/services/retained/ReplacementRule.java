@@ -12,6 +12,7 @@ import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
+import io.meridel.wire.message.MessageUsers;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
 import java.nio.ByteBuffer;
@@ -93,7 +94,9 @@ final class ReplacementRule {
             header.site().intern(),
             header.dependencies(),
             header.timestampMillis());
-    MessageReader reader = MessageBlock.parseBody(input.batch().getBody()).createReader();
+    MessageBlock body = MessageBlock.parseBody(input.batch().getBody());
+    MessageUsers users = MessageUsers.read(header, body);
+    MessageReader reader = body.createReader();
     int runIndex = 0;
     int firstIndex = 0;
     for (RetainedBlocks.Run context : input.trailer().runs()) {
@@ -101,6 +104,7 @@ final class ReplacementRule {
         firstIndex += header.runs().get(runIndex).count();
       }
       ProducerRun run = header.runs().get(runIndex);
+      String user = users.getUser(firstIndex).intern();
       int duplicateCount = input.duplicateCounts().applyAsInt(runIndex);
       for (int offset = 0; offset < run.count(); offset++) {
         reader.advanceTo(firstIndex + offset);
@@ -118,7 +122,8 @@ final class ReplacementRule {
                   Frontier.EMPTY,
                   nextRank++,
                   lastHeaders,
-                  reader.copyPayload()),
+                  reader.copyPayload(),
+                  user),
               input,
               context,
               offset < duplicateCount);

@@ -95,6 +95,6 @@ final class StatePages {
 
   private static RetainedMessage createTombstone(String subject) {
     return new RetainedMessage(
-        subject, NO_ID, NO_ORIGIN, 0, Frontier.EMPTY, 0, new byte[0], new byte[0]);
+        subject, NO_ID, NO_ORIGIN, 0, Frontier.EMPTY, 0, new byte[0], new byte[0], "");
   }
 }

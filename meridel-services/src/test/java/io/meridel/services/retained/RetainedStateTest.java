@@ -123,6 +123,7 @@ class RetainedStateTest {
         Frontier.EMPTY,
         rank,
         new byte[0],
-        new byte[1]);
+        new byte[1],
+        "");
   }
 }

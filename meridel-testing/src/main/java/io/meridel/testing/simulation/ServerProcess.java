@@ -243,8 +243,9 @@ final class ServerProcess implements NodeListener {
         .record(Trace.Level.FAULTS, server.getName(), () -> severity + " " + message);
   }
 
-  private void encode(BatchHeader header, List<SharedBuffer> blocks, Consumer<Batch> callback) {
-    byte[] bytes = assembler.assemble(header, blocks, ByteBuffer::allocate).array();
+  private void encode(
+      BatchHeader header, List<SharedBuffer> blocks, List<String> users, Consumer<Batch> callback) {
+    byte[] bytes = assembler.assemble(header, blocks, users, ByteBuffer::allocate).array();
     cluster.catalog().add(header, bytes);
     Runnable complete =
         () ->

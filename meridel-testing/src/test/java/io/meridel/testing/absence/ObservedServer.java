@@ -70,7 +70,7 @@ final class ObservedServer implements AutoCloseable {
             new NodeConfig(logConfig.serverName(), servers, false, false, 2, false, Set.of()),
             log,
             new DisconnectedNetwork(),
-            (_, _, _) -> {
+            (_, _, _, _) -> {
               throw new IllegalStateException("a server without peers must not publish");
             },
             new SplittableRandom(),

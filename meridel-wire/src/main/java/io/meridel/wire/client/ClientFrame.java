@@ -191,6 +191,13 @@ public sealed interface ClientFrame {
   @Tag(68)
   record RepeatRetained(GetRetained request, List<Long> viewMembers) implements ClientFrame {}
 
+  /**
+   * Lets the connection's later retained pages have users. It needs {@link
+   * ClientProtocol#USERS_VERSION}.
+   */
+  @Tag(110)
+  record AcceptRetainedUsers() implements ClientFrame {}
+
   /** Adds to the credit of subscription {@code id}. */
   @Tag(5)
   record Credit(long id, int bytes) implements ClientFrame {}

@@ -190,7 +190,8 @@ public sealed interface ServerFrame {
    *
    * @param lastSequence the stream sequence of the last message examined, matching or not
    * @param messages one or more, ascending
-   * @param block an uncompressed message block of exactly those messages
+   * @param block an uncompressed message block of exactly those messages. Since release 0.4.0, the
+   *     batch's timestamp (64 bits) and their {@code MessageUsers} follow the last payload.
    */
   @Tag(8)
   record FilteredDelivery(

@@ -36,15 +36,25 @@ public final class BatchAssembler implements AutoCloseable {
     return new Batch(header, SharedBuffer.wrap(assemble(header, blocks, ByteBuffer::allocate)));
   }
 
+  /** Builds a batch without users. */
+  public ByteBuffer assemble(
+      BatchHeader header, List<SharedBuffer> blocks, IntFunction<ByteBuffer> allocator) {
+    return assemble(header, blocks, List.of(), allocator);
+  }
+
   /**
    * Builds a batch from the validated blocks of its runs (none for control records).
    *
+   * @param users the user of each run of the header, if {@link BatchHeader#hasUsers}
    * @param allocator called once with the batch's exact length. It returns a direct or heap buffer
    *     with at least that many bytes after its position.
    * @return a view of that buffer's range, from position 0 to the batch's length
    */
   public ByteBuffer assemble(
-      BatchHeader header, List<SharedBuffer> blocks, IntFunction<ByteBuffer> allocator) {
+      BatchHeader header,
+      List<SharedBuffer> blocks,
+      List<String> users,
+      IntFunction<ByteBuffer> allocator) {
     byte[] encodedHeader = BatchHeader.CODEC.encode(header);
     List<ByteBuffer> indexes = new ArrayList<>(blocks.size());
     List<MessageBlock> parsedBlocks = new ArrayList<>(blocks.size());
@@ -54,6 +64,13 @@ public final class BatchAssembler implements AutoCloseable {
       parsedBlocks.add(parsed);
       indexes.add(parsed.getIndex());
       payloadBytes = Math.addExact(payloadBytes, parsed.getPayloadBytes());
+    }
+    if (header.hasUsers()) {
+      MessageBlock usersBlock =
+          MessageBlock.wrapPayloads(
+              MessageUsers.encode(users, index -> header.runs().get(index).count()));
+      parsedBlocks.add(usersBlock);
+      payloadBytes = Math.addExact(payloadBytes, usersBlock.getPayloadBytes());
     }
     int indexBytes = sumLengths(indexes);
     EncodedSection payloads = encodePayloads(parsedBlocks, header.hasRetained());

@@ -83,6 +83,11 @@ public final class MessageBlock {
         byte[]::new);
   }
 
+  /** Returns a block with no messages, whose payload section is {@code bytes}. */
+  static MessageBlock wrapPayloads(byte[] bytes) {
+    return new MessageBlock(ByteBuffer.wrap(bytes), 0, 0, Compression.NONE, 0, byte[]::new);
+  }
+
   /**
    * Parses the body of a batch of application messages. The payload section is decompressed once,
    * when a reader first asks for headers or a payload.
@@ -150,6 +155,15 @@ public final class MessageBlock {
   /** Returns a reader that is positioned before the first message. */
   public MessageReader createReader() {
     return new MessageReader(this);
+  }
+
+  /** Returns a view of what follows the last message in the payload section. */
+  public ByteBuffer findTrailingBytes() {
+    MessageReader reader = createReader();
+    while (reader.advance()) {
+      // Only the index says where the payloads end.
+    }
+    return getPayloads().slice(reader.getPayloadEnd(), payloadBytes - reader.getPayloadEnd());
   }
 
   /** Decompresses the payload section now, so that no reader has to. */

@@ -11,6 +11,7 @@ import java.util.Comparator;
  * @param otherCopies the first copy in each other stream, after resends
  * @param deliveryRank ascends in a causal order of the state's messages. It differs between
  *     servers.
+ * @param user the authenticated publisher, or empty
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RetainedMessage(
@@ -21,7 +22,8 @@ public record RetainedMessage(
     Frontier otherCopies,
     long deliveryRank,
     byte[] encodedHeaders,
-    byte[] payload) {
+    byte[] payload,
+    String user) {
   /** A total order that depends only on stored data, so all servers agree on it. */
   public static final Comparator<RetainedMessage> ACCEPTANCE_ORDER =
       Comparator.<RetainedMessage>comparingLong(message -> message.origin.timestampMillis)
@@ -66,6 +68,7 @@ public record RetainedMessage(
         otherCopies.advance(other.origin.stream, other.streamSequence),
         deliveryRank,
         encodedHeaders,
-        payload);
+        payload,
+        user);
   }
 }

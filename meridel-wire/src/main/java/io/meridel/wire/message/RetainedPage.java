@@ -15,7 +15,8 @@ import java.util.Map;
 /**
  * The encoding of consecutive retained messages, in files and for peers and clients. Each has its
  * subject, the index of its origin, its id, its stream sequence number, its other copies, its rank,
- * its headers and its payload. An origin follows the first use of its index.
+ * its headers and its payload. An origin follows the first use of its index. The subject {@code $}
+ * is no message: the user of the next messages follows it.
  *
  * <p>A state has millions of messages, so they are coded without reflection, and decoded neighbours
  * share equal producers and headers.
@@ -25,12 +26,26 @@ public final class RetainedPage {
       Codec.derive(RetainedMessage.Origin.class);
   private static final Codec<Frontier> FRONTIER_CODEC = Codec.derive(Frontier.class);
 
+  /** No subject starts with this character. */
+  private static final String USER_MARKER = "$";
+
   private RetainedPage() {}
 
   public static byte[] encodeMessages(List<RetainedMessage> messages) {
+    return encodeMessages(messages, true);
+  }
+
+  /** A client of release 0.3.0 can decode only a page without users. */
+  public static byte[] encodeMessages(List<RetainedMessage> messages, boolean withUsers) {
     WireWriter writer = new WireWriter();
     IdentityHashMap<RetainedMessage.Origin, Integer> originIndexes = new IdentityHashMap<>();
+    String user = "";
     for (RetainedMessage message : messages) {
+      if (withUsers && !message.user().equals(user)) {
+        user = message.user();
+        writer.writeString(USER_MARKER);
+        writer.writeString(user);
+      }
       writer.writeString(message.subject());
       Integer knownIndex = originIndexes.get(message.origin());
       writer.writeVarint(knownIndex == null ? originIndexes.size() : knownIndex);
@@ -57,8 +72,13 @@ public final class RetainedPage {
     List<RetainedMessage.Origin> origins = new ArrayList<>();
     ProducerId producer = new ProducerId(0, 0);
     byte[] headers = new byte[0];
+    String user = "";
     for (WireReader reader = new WireReader(bytes); reader.hasRemaining(); ) {
       String subject = reader.readString();
+      if (subject.equals(USER_MARKER)) {
+        user = reader.readString().intern();
+        continue;
+      }
       int originIndex = reader.readInt();
       if (originIndex > origins.size()) {
         throw new MalformedDataException(
@@ -83,7 +103,8 @@ public final class RetainedPage {
               otherCopies.isEmpty() ? Frontier.EMPTY : otherCopies,
               rank,
               headers,
-              reader.readBytes()));
+              reader.readBytes(),
+              user));
     }
     return messages;
   }

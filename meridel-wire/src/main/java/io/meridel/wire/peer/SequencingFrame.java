@@ -26,6 +26,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       long echoMicros,
       Frontier dependencies,
       ProducerRun run,
+      String user,
       List<ControlRecord> controlRecords,
       SharedBuffer block)
       implements SequencingFrame {
@@ -67,6 +68,7 @@ public sealed interface SequencingFrame extends PeerFrame {
       Frontier missing,
       boolean producerGap,
       ProducerRun run,
+      String user,
       SharedBuffer block)
       implements SequencingFrame {
     @Override
