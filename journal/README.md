@@ -21,6 +21,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 ## Merges
 
 - [Backlog as ranges from many holders](range-fetch.md)
+- [Backlog from site to site, and a server that is far behind](site-trees.md)
 - [Limiting, spreading and forecasting a merge](backlog-limit.md)
 - [Buffers under a memory limit](memory-limit.md)
 - [The bulk path](bulk-path.md)

@@ -134,5 +134,4 @@ In the billion, the lowest heap after a collection was 690 to 729 MB in each ful
 
 - The protocol thread is still the limit, and [the other threads](subscribers-in-a-merge.md) take 2 cores for a million.
 - Live messages waited 1.3 and 1.9 s at the receivers when two of these merges ended. That was not traced.
-- Most short generated merges carried half of their backlog twice, or more. That was not traced either.
 - No run has the railway's 150,000 live msg/s.

@@ -112,12 +112,12 @@ Steady traffic improved on 0.3.0: a server takes 0.80 cores where it took 0.91, 
 1. The far side delivered less than it received for the first 15 s after the heal, so its backlog first grew by 0.9 million. The hot site's merge started as slowly.
 2. The rate limit swung tenfold within seconds at the one server whose log we read, at a congestion that was mostly under 20%. A view follows the lower of many such limits.
 3. Most logged stalls, 813 of them, were for a range with one or two known holders. Every site asks the same two custodians for the same chunk at the same time, and the median host measured less than two copies at the rate of the merge.
-   Sites could take a chunk from each other, or custody could use smaller chunks.
+   Sites now [take a chunk from each other](site-trees.md).
 
 **Later phases.** They began with over a million messages of backlog, so they say little about flapping or overload alone. In the flapping, p99 was 1.4 s at the median server. Offered 300,000 msg/s, the cluster stored 263,000.
 It refused 429,851 sends from the end of the flapping on. It did not collapse: 90% of the servers had converged 5 s after the load fell to 5,000 msg/s, and 10 s later the median view had 314 members.
 
-**The tail.** site4-7 was 3.8 million behind when the run ended, and the recorder of site2-1 had not finished. We did not trace either.
+**The tail.** site4-7 was 3.8 million behind when the run ended, because [its host had lost over half of its cores](site-trees.md#a-server-that-is-far-behind). The recorder of site2-1 had not finished, which we did not trace.
 
 **Safety.** 319 servers ended with 73,945,143 messages. The 318 finished subscribers had them all, with no duplicate and no wrong order.
 
@@ -125,4 +125,3 @@ It refused 429,851 sends from the end of the flapping on. It did not collapse: 9
 
 1. The three causes above, the ramp first.
 2. The next schedule needs 150 s after the even split and 210 s after the hot site, and flapping and overload in a run of their own.
-3. A server that is far behind fetches slowly from its two custodians.

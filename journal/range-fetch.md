@@ -65,6 +65,27 @@ Lateness is relative to the other requests of the same link, so a slow link caus
 - An owner sends each arrival to its whole site. Without a limit for each cycle, and with larger requests, the simulated live p99 of that test was 250 to 440 ms.
   With both it is 80 to 380 ms, against 60 to 160 ms with the trees. The simulator charges each byte to the protocol thread, which real servers do not.
 
+## Short merges carried half of their bytes twice
+
+[The railway's merge](merge-benchmark.md) of 20 million messages took up to 1.9 times its stored size. A log of each request showed one cause. When both receivers' protocol threads are full, a range through the owner
+takes over three times as long as a direct one, so one receiver found the other late. It then cancelled all of its delegated requests, up to 150 MB, and fetched everything itself for up to 16 s.
+The owner knew nothing of that, and went on fetching its own half.
+
+Two rules replace that, and were measured only together:
+
+- A server that avoids an owner tells its site, which **suspends** that owner. The owner then takes its pieces from the next one too.
+- A failed path loses only the requests of streams for which delivery waits.
+
+`bin/benchmark merge --railway --generate --messages 20000000` on 32 cores, alternately. The new version also logged each request. The first run was the machine's first.
+
+| | Before | After |
+|---|---|---|
+| Wide-area bytes over the stored size | 1.43, 1.52, 1.17 | 1.06, 1.04, 1.06 |
+| Seconds | 18.3, 11.4, 11.6 | 11.0, 10.9, 10.9 |
+| Live p99, ms | 709, 277, 270 | 266, 243, 215 |
+
+The verdict is still wrong, and only its cost is gone: in each run one receiver was suspended for most of the merge, and the other fetched nine tenths of the backlog.
+
 ## Faults that the simulator found
 
 | Symptom | Cause |
@@ -77,6 +98,7 @@ Lateness is relative to the other requests of the same link, so a slow link caus
 ## Open
 
 - [Runs on machines](pacing-under-noise.md) changed the shares, the queries and the size of a piece.
+- An owner that is only as busy as its requester can be suspended for 16 s. In a site of two, the other then relays all of the backlog.
 - Each stream that is fetched as ranges is visited in each tick, also behind a cut. Thousands of them were not measured.
 - A custodian without a link to the owner is reached through the owner's counterpart. That costs the source site a second transfer of those bytes.
 - Repairs still have their own range protocol in `repair`, with `Locate`. They could use this one.

@@ -23,6 +23,7 @@ public final class Backlog {
   private final LinkMeter meter;
   private final Detours detours;
   private final PathSelector selector;
+  private final PieceOwners owners;
   private final BacklogFetcher fetcher;
   private final RangeResponder responder;
   private final HolderDirectory directory;
@@ -41,14 +42,19 @@ public final class Backlog {
     this.meter = new LinkMeter(context, links, limits);
     this.detours = new Detours(context, links, meter);
     this.selector = new PathSelector(context, links, view, limits, meter, detours);
+    this.owners =
+        new PieceOwners(
+            context, links, view, peer -> selector.isPenalized(HolderPath.createDirect(peer)));
     FetchServices services =
         new FetchServices(
             context,
             links,
             sink,
             selector,
+            owners,
             limits,
             detours,
+            new SiteTree(context, links, view),
             new RequestTable(),
             new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()));
     this.directory = new HolderDirectory(context, streams, links);
@@ -153,6 +159,7 @@ public final class Backlog {
       }
       case RangeFrame.Cancel cancel -> responder.onCancel(sender, cancel);
       case RangeFrame.LinkUsage usage -> meter.onUsage(usage);
+      case RangeFrame.OwnerSuspension suspension -> owners.onSuspension(sender, suspension);
       case RangeFrame.DetourQuery query -> detours.onQuery(sender, query);
       case RangeFrame.HolderQuery query -> directory.onQuery(sender, query);
       case RangeFrame.Holdings holdings -> onHoldings(sender, holdings);
@@ -166,6 +173,7 @@ public final class Backlog {
   }
 
   public void tick() {
+    owners.tick();
     fetcher.tick();
     responder.tick();
     meter.tick();
@@ -190,7 +198,7 @@ public final class Backlog {
     }
     recordPrefix(stream, HolderPath.createDirect(sender), request.position().received());
     StreamBacklog backlog = fetcher.find(request.stream());
-    if (backlog != null && demand != null) {
+    if (backlog != null && demand != null && demand.isFromSitePeer()) {
       backlog.onDemand(demand);
       fetcher.markChanged(backlog);
     }

@@ -9,7 +9,9 @@ record FetchServices(
     Links links,
     BatchSink sink,
     PathSelector selector,
+    PieceOwners owners,
     LinkLimits limits,
     Detours detours,
+    SiteTree siteTree,
     RequestTable requests,
     BacklogCredit credit) {}

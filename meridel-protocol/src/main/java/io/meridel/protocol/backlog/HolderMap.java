@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * presumed to have trimmed as much as any other. All of this is a hint, which an answer corrects.
  */
 final class HolderMap {
-  /** {@code path} leads to all messages from a given one up to {@code lastSequence}. */
-  record Holder(HolderPath path, long lastSequence) {}
+  /**
+   * {@code path} leads to all messages from a given one up to {@code lastSequence}.
+   *
+   * @param parentSite whether it leads to the {@link SiteTree}'s parent, which may have yet to
+   *     fetch them
+   */
+  record Holder(HolderPath path, long lastSequence, boolean parentSite) {}
 
   private static final class Knowledge {
     final RangeSet extents = new RangeSet();
@@ -53,6 +58,11 @@ final class HolderMap {
   /** Returns whether some server may lack a part of its received prefix that this one needs. */
   boolean isScattered() {
     return scattered;
+  }
+
+  /** Returns whether some server keeps {@code sequence} only if it is a custodian. */
+  boolean isReleased(long sequence) {
+    return sequence <= maxTrimmed;
   }
 
   void recordPrefix(HolderPath path, long received) {
@@ -129,7 +139,7 @@ final class HolderMap {
         (path, knowledge) -> {
           long lastSequence = findLastHeld(path, knowledge, sequence);
           if (lastSequence >= sequence && path.peer().isResponsive()) {
-            holders.add(new Holder(path, lastSequence));
+            holders.add(new Holder(path, lastSequence, false));
           }
         });
     if (sequence <= dependentSequence

@@ -8,7 +8,6 @@ import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.Timing;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.view.CurrentView;
-import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,38 +16,30 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses whom to ask for a range.
- *
- * <p>A stream is divided into aligned <b>pieces</b>, and rendezvous hashing gives each piece an
- * <b>owner</b> in each site. The other servers of the site delegate their requests for the piece to
- * it, so the piece enters the site once, and every server sends about as much as it receives.
- * Servers that disagree about an owner only fetch a piece twice.
- */
+/** Chooses whom to ask for a range. */
 final class PathSelector {
-  private static final long MAX_PIECE_BYTES = 3 << 20;
-
-  /** An owner sends a piece to its whole site in one burst, behind which live traffic waits. */
-  private static final long MAX_LARGE_SITE_PIECE_BYTES = 1 << 20;
-
-  private static final int SMALL_SITE_SIZE = 3;
-
-  /** The classes of piece lengths are wide, so that the servers of a site compute the same. */
-  private static final int PIECE_BITS_STEP = 2;
+  /** The role of the server that gets a request. */
+  enum Role {
+    /** It has the range, or forwards the request to one that has. */
+    HOLDER,
+    /** It fetches the range on behalf of this site. */
+    OWNER,
+    /** It answers once it has fetched the range for itself. */
+    PARENT_SITE
+  }
 
   /**
    * Where a request goes.
    *
    * @param site the site from which the batches enter this one, or this site
    * @param window the window of the link from {@code site}, or null if the request needs none
-   * @param delegated whether {@code path} leads to the owner, and not to a holder
    */
   record Choice(
-      HolderPath path,
-      long lastSequence,
-      String site,
-      @Nullable LinkWindow window,
-      boolean delegated) {}
+      HolderPath path, long lastSequence, String site, @Nullable LinkWindow window, Role role) {
+    boolean isDelegated() {
+      return role == Role.OWNER;
+    }
+  }
 
   private record Candidate(
       Holder holder,
@@ -92,46 +83,12 @@ final class PathSelector {
     this.links = links;
   }
 
-  /** Returns the messages of one piece, which then has over a quarter of the maximum size. */
-  long computePieceLength(double messageBytes) {
-    int siteSize = links.getRoster().getSiteMembers(context.getSelf().site()).size();
-    long maxBytes = siteSize > SMALL_SITE_SIZE ? MAX_LARGE_SITE_PIECE_BYTES : MAX_PIECE_BYTES;
-    long maxLength = (long) Math.max(1, maxBytes / Math.max(1, messageBytes));
-    int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(maxLength);
-    return 1L << (bits - bits % PIECE_BITS_STEP);
-  }
-
   PathStatistics getStatistics(HolderPath path) {
     return statisticsByPath.computeIfAbsent(path, _ -> new PathStatistics(context));
   }
 
   LatenessDetector getDetector(Choice choice) {
     return detectorsBySite.computeIfAbsent(choice.site(), _ -> new LatenessDetector());
-  }
-
-  /** Returns the owner of the piece with {@code pieceKey}, or null if that is this server. */
-  @Nullable Peer findOwner(long pieceKey) {
-    Peer owner = null;
-    long ownerWeight = Long.MIN_VALUE;
-    for (long server : links.listRelays()) {
-      long weight = Ids.mix(pieceKey, server);
-      if (weight > ownerWeight) {
-        Peer peer = links.find(server);
-        if (server == context.getSelfId()
-            || (peer != null
-                && peer.isResponsive()
-                && !isPenalized(HolderPath.createDirect(peer)))) {
-          owner = peer;
-          ownerWeight = weight;
-        }
-      }
-    }
-    return owner;
-  }
-
-  /** Returns whether {@code peer} comes before this server in the order of a piece's owners. */
-  boolean outranksSelf(Peer peer, long pieceKey) {
-    return Ids.mix(pieceKey, peer.getId()) > Ids.mix(pieceKey, context.getSelfId());
   }
 
   /**
@@ -145,27 +102,20 @@ final class PathSelector {
       holder = detour == null ? holder : detour;
     }
     if (owner == null) {
-      return holder == null
-          ? null
-          : new Choice(
-              holder.path(),
-              holder.lastSequence(),
-              findSite(holder.path()),
-              findWindow(stream, holder.path()),
-              false);
+      return holder == null ? null : createChoice(holder, findWindow(stream, holder.path()));
     }
     HolderPath path = HolderPath.createDirect(owner);
     if (holder == null) {
       String site = stream.getSite().isEmpty() ? context.getSelf().site() : stream.getSite();
       return new Choice(
-          path, Long.MAX_VALUE, site, isUrgent(stream, owner) ? null : getWindow(site), true);
+          path, Long.MAX_VALUE, site, isUrgent(stream, owner) ? null : getWindow(site), Role.OWNER);
     }
     return new Choice(
         path,
         holder.lastSequence(),
         findSite(holder.path()),
         findWindow(stream, holder.path()),
-        true);
+        Role.OWNER);
   }
 
   /** Chooses for a site peer, whose window of the link from {@code site} has admitted the range. */
@@ -177,7 +127,7 @@ final class PathSelector {
     }
     return holder == null || exceedsOtherLimit(stream, holder.path(), site)
         ? null
-        : new Choice(holder.path(), holder.lastSequence(), findSite(holder.path()), null, false);
+        : createChoice(holder, null);
   }
 
   /**
@@ -213,6 +163,11 @@ final class PathSelector {
     return statistics != null && isPenalized(path, statistics);
   }
 
+  /** Returns whether {@code link} has neither failed lately nor proved narrow. */
+  boolean isUsable(Peer link) {
+    return !isPenalized(HolderPath.createDirect(link)) && !meter.isNarrow(link.getInfo().site());
+  }
+
   void tick() {
     statisticsByPath.values().removeIf(PathStatistics::isExpired);
     windowsBySite.values().removeIf(LinkWindow::isExpired);
@@ -245,6 +200,15 @@ final class PathSelector {
       }
     }
     return best == null ? null : best.holder();
+  }
+
+  private Choice createChoice(Holder holder, @Nullable LinkWindow window) {
+    return new Choice(
+        holder.path(),
+        holder.lastSequence(),
+        findSite(holder.path()),
+        window,
+        holder.parentSite() ? Role.PARENT_SITE : Role.HOLDER);
   }
 
   /** Returns a holder behind a detour whose window is open, or null. */

@@ -94,6 +94,10 @@ final class PathStatistics {
     return failureCount > 0 && context.getAge(failedAt) < computePenaltyMicros();
   }
 
+  long computeRemainingPenaltyMicros() {
+    return isPenalized() ? computePenaltyMicros() - context.getAge(failedAt) : 0;
+  }
+
   /** Returns whether the path has failed again without working in between. */
   boolean hasFailedRepeatedly() {
     return failureCount > 1;

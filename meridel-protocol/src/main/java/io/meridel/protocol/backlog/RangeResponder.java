@@ -231,7 +231,8 @@ final class RangeResponder {
     if (batches == null) {
       range.skipTo(last + 1);
     } else {
-      budget.recordSend(range.sendBatches(batches, backlog.getTransfers().getPathDelayMicros()));
+      long delayMicros = range.isFromSitePeer() ? backlog.getTransfers().getPathDelayMicros() : 0;
+      budget.recordSend(range.sendBatches(batches, delayMicros));
     }
     return true;
   }
@@ -324,9 +325,11 @@ final class RangeResponder {
     } else if (!range.reading && !limitedRanges.contains(range)) {
       StreamBacklog backlog = backlogs.apply(range.getStream().getId());
       long received = range.getStream().getReceived();
+      // A child site's request may lie beyond this server's window, which advances towards it.
+      long awaited = range.isFromSitePeer() ? range.getNextSequence() : received + 1;
       if (backlog == null
           ? received > range.checkedReceived
-          : backlog.getTransfers().isArriving(range.getNextSequence())) {
+          : backlog.getTransfers().isArriving(awaited)) {
         range.advancedAt = context.getNow();
       }
       boolean stalled =

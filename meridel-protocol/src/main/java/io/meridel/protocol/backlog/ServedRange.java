@@ -55,6 +55,11 @@ final class ServedRange {
     return peer;
   }
 
+  /** A request of another site waits for this server's own fetch, within the limits of that. */
+  boolean isFromSitePeer() {
+    return peer.isLocal();
+  }
+
   boolean hasLostPeer() {
     return peer.getEpoch() != epoch || !peer.isUsable();
   }

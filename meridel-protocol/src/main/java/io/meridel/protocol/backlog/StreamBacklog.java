@@ -137,7 +137,11 @@ final class StreamBacklog {
           "was requested %d ms ago from %s %s"
               .formatted(
                   context.getAge(request.sentAt) / Context.MILLISECOND,
-                  request.choice.delegated() ? "the owner" : "a holder at",
+                  switch (request.choice.role()) {
+                    case HOLDER -> "a holder at";
+                    case OWNER -> "the owner";
+                    case PARENT_SITE -> "the parent site at";
+                  },
                   request.path.peer().getInfo().name());
     } else if (buffer.find(next) != null) {
       state =
@@ -172,6 +176,9 @@ final class StreamBacklog {
     // An owner that trails its site keeps a part of its memory for its own window.
     long maxUsedBytes = services.credit().getMemoryBytes() * 7 / 8;
     for (ServedRange demand : demands) {
+      if (!demand.isFromSitePeer()) {
+        continue;
+      }
       long last = Math.min(demand.getLastSequence(), stream.getKnown());
       for (long sequence =
               transfers.findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));
@@ -255,11 +262,9 @@ final class StreamBacklog {
     for (OpenRequest request :
         transfers.listRequests(demand.getNextSequence(), demand.getLastSequence())) {
       Peer owner = request.path.peer();
-      if (request.choice.delegated()
+      if (request.choice.isDelegated()
           && (owner.equals(demand.getPeer())
-              || !services
-                  .selector()
-                  .outranksSelf(owner, computePieceKey(request.firstSequence)))) {
+              || !services.owners().outranksSelf(owner, computePieceKey(request.firstSequence)))) {
         transfers.cancel(request);
       }
     }
@@ -313,7 +318,7 @@ final class StreamBacklog {
             window == null ? Long.MAX_VALUE : window.computeRequestBytes());
     long batchLength = countMessages((long) meter.getBatchBytes());
     return Math.min(
-        services.selector().computePieceLength(meter.getMeanMessageBytes()),
+        services.owners().computePieceLength(meter.getMeanMessageBytes()),
         Long.highestOneBit(Math.max(countMessages(requestBytes), 2 * batchLength - 1)));
   }
 
@@ -341,7 +346,13 @@ final class StreamBacklog {
     if (candidates.isEmpty() && (unlocatedSequence == 0 || sequence < unlocatedSequence)) {
       unlocatedSequence = sequence;
     }
-    return candidates;
+    return services
+        .siteTree()
+        .substituteParent(
+            stream,
+            candidates,
+            holders.isReleased(sequence),
+            link -> services.selector().isUsable(link) && !holders.hasReleased(link, sequence));
   }
 
   /** Returns the site peer to which the request for {@code sequence} is delegated, or null. */
@@ -350,7 +361,7 @@ final class StreamBacklog {
     if (candidates.isEmpty() && transfers.isStale()) {
       return null;
     }
-    Peer owner = services.selector().findOwner(computePieceKey(sequence));
+    Peer owner = services.owners().findOwner(computePieceKey(sequence));
     return owner == null || holders.hasReleased(owner, sequence) ? null : owner;
   }
 
@@ -365,7 +376,7 @@ final class StreamBacklog {
   private long computePieceKey(long sequence) {
     return Ids.mix(
         stream.getId(),
-        sequence / services.selector().computePieceLength(meter.getMeanMessageBytes()));
+        sequence / services.owners().computePieceLength(meter.getMeanMessageBytes()));
   }
 
   private long countLookaheadMessages() {

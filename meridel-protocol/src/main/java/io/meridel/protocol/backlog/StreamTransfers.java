@@ -4,6 +4,7 @@ import static io.meridel.protocol.runtime.Context.SECOND;
 
 import io.meridel.protocol.backlog.HolderMap.Holder;
 import io.meridel.protocol.backlog.PathSelector.Choice;
+import io.meridel.protocol.backlog.PathSelector.Role;
 import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.Timing;
@@ -140,7 +141,7 @@ final class StreamTransfers {
                 new RangeFrame.Extent(first, request.lastSequence),
                 maxBytes,
                 services.selector().isUrgent(stream, path.peer()),
-                choice.delegated() ? choice.site() : "",
+                choice.role() == Role.HOLDER ? "" : choice.site(),
                 path.hops(),
                 ServedRange.describePosition(stream)));
   }
@@ -184,9 +185,9 @@ final class StreamTransfers {
     services.requests().addBufferedBytes(buffer.getByteCount() - bufferedBytes);
     services.credit().recordArrival(buffer.getByteCount() - bufferedBytes);
     answeredAt = context.getNow();
-    timedOut &= request != null && request.choice.delegated();
+    timedOut &= request != null && request.choice.isDelegated();
     long delayMicros = answer.delayMicros() + sender.getQueueingDelay();
-    if (request != null && !request.choice.delegated()) {
+    if (request != null && !request.choice.isDelegated()) {
       pathDelayMicros = delayMicros;
     }
     if (request != null) {
@@ -224,10 +225,16 @@ final class StreamTransfers {
         return;
       }
       case UNREACHABLE -> {
-        if (!request.choice.delegated()) {
+        if (request.choice.role() == Role.HOLDER) {
           holders.removeIf(request.path::equals);
+        } else if (request.choice.role() == Role.PARENT_SITE) {
+          // While delivery pauses, a parent whose lead is shorter than this server's fetches
+          // nothing.
+          if (starving) {
+            penalizePath(request, false);
+          }
         } else if (hasOwnPath(next, request.sentAt)) {
-          request.statistics.recordFailure(request.sentAt, false);
+          penalizePath(request, false);
         } else {
           // The owner knows these too. Only a request of this server would show that one is stale.
           holders.removeIf(HolderPath::isThroughSitePeer);
@@ -261,7 +268,7 @@ final class StreamTransfers {
       long slackMicros =
           roundTripMicros
               + localDelayMicros
-              + (request.choice.delegated() ? 2 : 1)
+              + (request.choice.isDelegated() ? 2 : 1)
                   * services.links().getTransferAllowance(request.choice.site());
       boolean linkBusy = request.isLinkBusy();
       request.heardAt = linkBusy ? context.getNow() : request.heardAt;
@@ -276,7 +283,7 @@ final class StreamTransfers {
         if (request.inTransitBytes > 0 && request.statistics.isSilent()) {
           peer.reconnect();
         }
-        timedOut |= !request.choice.delegated();
+        timedOut |= !request.choice.isDelegated();
         fail(request, false);
       } else if (!(linkBusy && request.inTransitBytes > 0)
           && isLate(request, slackMicros)
@@ -291,7 +298,7 @@ final class StreamTransfers {
                 + " is late");
         LatenessDetector detector = services.selector().getDetector(request.choice);
         fail(request, detector.isPathSlow(request, slackMicros));
-      } else if (request.choice.delegated()
+      } else if (request.choice.isDelegated()
           && services
               .selector()
               .getDetector(request.choice)
@@ -364,11 +371,11 @@ final class StreamTransfers {
   }
 
   /**
-   * A late request matters only while delivery waits for it, or for another of its path. When a
-   * path fails repeatedly, all of its requests are late.
+   * A late request matters only while delivery waits for it. When its path has failed since it was
+   * sent, it suffices that delivery waits for its stream. Any other is likely to arrive in time.
    */
   private boolean isLate(OpenRequest request, long slackMicros) {
-    boolean pathFailed = request.sentAt < request.statistics.getFailedAt();
+    boolean pathFailed = starving && request.sentAt < request.statistics.getFailedAt();
     boolean blocking = starving && findFirstAwaited(request) == blockingSequence;
     LatenessDetector detector = services.selector().getDetector(request.choice);
     return (pathFailed && request.statistics.hasFailedRepeatedly())
@@ -380,8 +387,17 @@ final class StreamTransfers {
 
   private void fail(OpenRequest request, boolean slowPath) {
     failureCount++;
-    request.statistics.recordFailure(request.sentAt, slowPath);
+    penalizePath(request, slowPath);
     cancel(request);
+  }
+
+  private void penalizePath(OpenRequest request, boolean slowPath) {
+    request.statistics.recordFailure(request.sentAt, slowPath);
+    if (request.choice.isDelegated()) {
+      services
+          .owners()
+          .suspendOwner(request.path.peer(), request.statistics.computeRemainingPenaltyMicros());
+    }
   }
 
   private void remove(OpenRequest request) {

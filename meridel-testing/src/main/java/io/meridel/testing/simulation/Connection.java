@@ -2,6 +2,7 @@ package io.meridel.testing.simulation;
 
 import io.meridel.wire.peer.Lane;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,10 @@ final class Connection {
   private final SimulatedServer target;
   private final Lane lane;
   private final Link link;
+
+  /** The sender's interface if its rate is limited. Connections then wait for it instead. */
+  private final @Nullable Link hostLink;
+
   private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
   private final ArrayDeque<byte[]> framesInFlight = new ArrayDeque<>();
   private @Nullable Transport receiver;
@@ -57,6 +62,7 @@ final class Connection {
     this.sender = sender;
     this.target = target;
     this.link = network.getLink(sender.getServer(), target);
+    this.hostLink = network.findHostLink(sender.getServer());
     // A new socket takes one round trip for TCP and one for the greeting.
     roundTripMicros = sharesSocket ? 0 : drawDelayMicros() + drawDelayMicros();
     environment.schedule(2 * roundTripMicros, this::completeHandshake);
@@ -105,7 +111,8 @@ final class Connection {
       byte[] frame = queuedFrames.element();
       int length = Math.min(remainingBytes, frame.length - transmittedOffset);
       remainingBytes -= length;
-      long departureMicros = link.reserve(length);
+      long departureMicros =
+          Math.max(link.reserve(length), hostLink == null ? 0 : hostLink.reserve(length));
       if (transmittedOffset == 0) {
         frameStartMicros = departureMicros;
         partialFrameReportedMicros = departureMicros;
@@ -205,7 +212,7 @@ final class Connection {
   private void requestLink() {
     if (receiver != null && !waitingForLink && !stalled && !queuedFrames.isEmpty()) {
       waitingForLink = true;
-      link.enqueue(this);
+      Objects.requireNonNullElse(hostLink, link).enqueue(this);
     }
   }
 

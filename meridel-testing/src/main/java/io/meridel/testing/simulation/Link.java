@@ -3,8 +3,9 @@ package io.meridel.testing.simulation;
 import java.util.ArrayDeque;
 
 /**
- * One direction between two sites, or the network inside one. Connections with data take turns to
- * put a segment into a bounded FIFO buffer, which gives TCP's fair shares and its queueing delay.
+ * One direction between two sites, the network inside one, or a host's interface. Connections with
+ * data take turns to put a segment into a bounded FIFO buffer, which gives TCP's fair shares and
+ * its queueing delay.
  */
 final class Link {
   static final long UNLIMITED = Long.MAX_VALUE;

@@ -31,6 +31,9 @@ public final class Settings {
   /** The capacity of each direction between two sites. */
   public long bytesPerSecond = Link.UNLIMITED;
 
+  /** The rate at which each server can send, to all others together. */
+  public long hostBytesPerSecond = Link.UNLIMITED;
+
   /** How long a connection retransmits into a cut before it gives up its data. */
   public long stallTimeoutMicros = 30 * SECOND;
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The links between sites and the cuts between servers. */
 public final class SimulatedNetwork {
@@ -17,6 +18,9 @@ public final class SimulatedNetwork {
   private final Settings settings;
   private final Trace trace;
   private final Link[][] links;
+
+  /** By the index of the server. It is empty if {@link Settings#hostBytesPerSecond} is no limit. */
+  private final List<Link> hostLinks = new ArrayList<>();
 
   /** For each ordered pair of servers, the number of cuts that drop its packets. */
   private final short[][] cutCounts;
@@ -33,6 +37,10 @@ public final class SimulatedNetwork {
     int siteCount = settings.siteSizes.size();
     int serverCount = settings.siteSizes.stream().mapToInt(Integer::intValue).sum();
     cutCounts = new short[serverCount][serverCount];
+    while (settings.hostBytesPerSecond != Link.UNLIMITED && hostLinks.size() < serverCount) {
+      hostLinks.add(new Link(environment));
+      hostLinks.getLast().setCapacity(settings.hostBytesPerSecond);
+    }
     links = new Link[siteCount][siteCount];
     for (int from = 0; from < siteCount; from++) {
       for (int to = 0; to < siteCount; to++) {
@@ -129,6 +137,10 @@ public final class SimulatedNetwork {
 
   Link getLink(SimulatedServer source, SimulatedServer target) {
     return links[source.getSiteIndex()][target.getSiteIndex()];
+  }
+
+  @Nullable Link findHostLink(SimulatedServer source) {
+    return hostLinks.isEmpty() ? null : hostLinks.get(source.getIndex());
   }
 
   boolean canReach(SimulatedServer from, SimulatedServer to) {

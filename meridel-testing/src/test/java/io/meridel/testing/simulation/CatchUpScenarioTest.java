@@ -5,6 +5,7 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,36 @@ class CatchUpScenarioTest {
         () -> returning.getFirst().getStatus().deliveredCount() > client.getMessages().size() - 50);
     // At half load, the spare capacity carries the backlog in the time of the absence.
     assertThat(scenario.simulation.getNowMicros() - startMicros).isLessThan(absenceMicros * 5 / 4);
+    scenario.finish();
+  }
+
+  /** The absence exceeds each log, so most of the backlog is at custodians and third copies. */
+  @Test
+  @Tag("long")
+  void returningServerFetchesReleasedBacklogAtTheRateOfAHost() {
+    Settings settings = new Settings(List.of(6, 3)).limitBudget(12 << 20);
+    settings.hostBytesPerSecond = 10_000_000;
+    settings.spaceCheckIntervalMicros = SECOND;
+    Scenario scenario = new Scenario(settings, server -> !server.getName().equals("site2-3"));
+    SimulatedServer returning = scenario.getServer("site2-3");
+    List<SimulatedServer> others = scenario.simulation.getServersExcept(List.of(returning));
+    returning.kill();
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 8, 4000);
+    scenario.runFor(14 * SECOND);
+
+    returning.start();
+    long startMicros = scenario.simulation.getNowMicros();
+    scenario.simulation.waitUntil(
+        "it lacks under half a second of traffic",
+        60 * SECOND,
+        () -> returning.getStatus().deliveredCount() > client.getMessages().size() - 200);
+    Scenario.Interval interval =
+        new Scenario.Interval(startMicros, scenario.simulation.getNowMicros());
+    scenario.runFor(SECOND);
+
+    // One host sends the 22 MB in 2.7 s, beside the 1.6 MB/s by which they grow.
+    assertThat(interval.endMicros() - startMicros).isLessThan(2 * 2700 * MILLISECOND);
+    scenario.checkLatency(List.of(client), scenario.getSubscribers(others), interval, 250);
     scenario.finish();
   }
 

@@ -36,8 +36,8 @@ public sealed interface RangeFrame extends PeerFrame {
    *
    * @param maxBytes the size after which the holder starts no further batch
    * @param urgent whether live traffic waits for the stream, so that it takes the live lane
-   * @param delegatedSite if not empty, the receiver must fetch what it has not received, preferably
-   *     from this site
+   * @param delegatedSite if not empty, the receiver answers what it lacks once that arrives. For a
+   *     site peer it must fetch that, preferably from this site.
    * @param hops the servers through which the receiver must forward the request, the holder last
    */
   @Tag(200)
@@ -134,6 +134,10 @@ public sealed interface RangeFrame extends PeerFrame {
   /** Asks a third site to pass a {@link HolderQuery} on to {@code site}, if that link is idle. */
   @Tag(211)
   record DetourQuery(long stream, Extent extent, String site) implements RangeFrame {}
+
+  /** Asks the sender's site to give {@code server} no piece to own for {@code durationMicros}. */
+  @Tag(212)
+  record OwnerSuspension(long server, long durationMicros) implements RangeFrame {}
 
   /** The sender has received {@code byteCount} more of backlog over the link from {@code site}. */
   @Tag(210)

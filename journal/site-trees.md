@@ -1,0 +1,66 @@
+# Backlog from site to site
+
+## Problem
+
+After a long split only two custodians have a chunk, and up to 13 sites need it at the same time, since one view paces them all.
+[On 320 machines](range-fetch-on-machines.md) most of the 813 stalls of two merges were for a range with one or two known holders. The median host could send 119 MB/s, which is less than two copies at the merge's rate.
+
+The simulator had no limit on a host, only on the link between two sites, and so never showed this. `Settings.hostBytesPerSecond` now gives each server an interface that its connections share.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Finer custody | Not built. The simulated chunks are already 256 KiB, a hundredth of the machines', and the rows below show the failure all the same. The source site still sends 13 copies, and forwards each once more. It would also multiply the custody metadata, and not help stored data. |
+| One forwarder for each piece at the source, which answers all sites from memory | Not built. It relieves the custodians, but not a small source site. |
+| Take a range from any site that is ahead | That was the rule before. No site is ahead while all wait for the same custodians. |
+| **A tree of the view's sites for each stream** | Chosen. A request waits at the parent's counterpart, which needs the range itself, so there is no announcement and no further transfer inside the parent. |
+
+A waiting request does not make the parent fetch. If it did, a child could fill the parent's link past its window and the operator's limit.
+
+## Runs
+
+Simulated: site 1 was alone, and 13 sites of 2 servers fetch its backlog. Each host sends 8 MB/s, round trips are 20 to 80 ms, and each cell is one seed.
+A cell has the seconds from the heal to the last delivery, and the most copies of the backlog that one server sent. One copy takes 3 s, or 6 s in the second row.
+
+| Source site; backlog | Before | Tree |
+|---|---|---|
+| 6 servers; 24 MB in 2 streams, mostly released | 19.9; 6.0 | 7.5; 1.9 |
+| 12 servers; 48 MB in 2 streams, mostly released | 30.9; 4.8 | 13.6; 1.9 |
+| 2 servers; 24 MB in 1 stream, not released | 13.0; 4.0 | 10.6; 3.0 |
+| 6 servers; the same | 6.2; 1.7 | 7.6; 1.8 |
+
+The wide area carried 1.02 to 1.07 times the payload for each site, before and after. `SiteTreeScenarioTest` has the case with sites of one server, and a parent that fails.
+
+## Wrong guesses
+
+| First version | Result | Change |
+|---|---|---|
+| A parent gave up a request that it had not itself sent for 500 ms | Its children's windows ran ahead of its own, so they went to the grandparent, which was the busiest site. One server sent 2.9 copies. | It keeps a request while its fetch of the stream is in progress: 2.4 copies, and no failed request |
+| The tree for every range that only one site has | The last row took 9.5 s, since six holders are faster than two parents | Each server that has the range supplies one site. A source site of 13 or more servers uses the tree only for released ranges. |
+| A child could also ask any site of the view that had the range | Roots sent up to 3.1 copies in place of 2.9, and the second row took 11.6 s | Inconclusive. It asks only its ancestors, which bounds what a site sends. |
+
+## A server that is far behind
+
+site4-7 ended the run on 320 machines 3.8 million messages behind. We had blamed its fetch from two custodians. Its samples show that **its host was the limit.**
+
+| Seconds of the run | 438 to 462 | 462 to 498 | 498 to 533 |
+|---|---|---|---|
+| Cores of 6 that the hypervisor withheld; idle | 3.4; 0.9 | 3.1; 0.7 | 3.4; 0.6 |
+| Delivered, thousand msg/s | 38 | 92 | 112 |
+| Backlog received, MB/s | 23 | 55 | 66 |
+| Waited for a range | under 5% | 38% | 7% |
+| For its own thread, disk, grant or subscriber | 99% | 61% | 91% |
+
+Before the run that host had measured 53 MB/s received and 39 MB/s synced, against 119 and 143 at the median. So it received at its capacity, also while it waited for ranges. It left its view when the links began to flap,
+and the load of 150,000 to 263,000 msg/s then exceeded what it could deliver. It gained from the moment that the load fell, and the run ended 35 s later.
+
+On a healthy host the fetch is not the limit. Simulated, a server that lacked 200 MB, most of it released, had it after 1.3 s, and after 3.8 s with hosts of 30 MB/s. `CatchUpScenarioTest` returns one under live traffic:
+it takes 3.4 to 3.8 s in three seeds, where one host would send the bytes in 2.7 s. Live p99 at the worst other server is 119 to 150 ms, against 40 to 47 before its return. So nothing was changed for it.
+
+## Open
+
+- No run on machines has the tree.
+- The tree ignores the sizes of sites. A site of one server sends two whole copies of a stream in which it is a parent.
+- A server that fetches alone gets a site's released ranges through the few servers to which it has links. site1-13 forwarded up to 55 MB/s. Links to the custodians would spread that, at the cost of up to 300 links for a server that is already slow.
+- Every server still asks the stream's site for holders, although only the roots use the answers.
