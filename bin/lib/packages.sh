@@ -14,6 +14,9 @@ readonly TEST_PACKAGES=(
   "chromium:command -v chromium"
   "mosquitto:test -x /usr/sbin/mosquitto"
   "mosquitto-clients:command -v mosquitto_pub"
+  "npm:command -v npm"
+  "python3-pip:/usr/bin/python3 -c 'import pip'"
+  "python3-wheel:/usr/bin/python3 -c 'import wheel'"
   "postgresql:ls /usr/lib/postgresql/*/bin/initdb"
   "python3-paho-mqtt:/usr/bin/python3 -c 'import paho.mqtt.client'"
 )
