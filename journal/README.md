@@ -58,6 +58,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 ## Order and producers
 
 - [The client's outbox](outbox.md)
+- [The Python and TypeScript clients](thin-clients.md)
 - [Servers without named producers](named-producers-removed.md)
 - [A named message is identified by its content too](producer-digests.md)
 - [A producer's previous message is an implicit dependency](producer-order.md)

@@ -19,7 +19,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -58,14 +57,25 @@ class HttpClientsTest {
   @BeforeAll
   static void installPackages() throws IOException {
     runCommand(directory, CHECKOUT.resolve("bin/package-clients"), "packages");
-    runCommand(directory, "/usr/bin/python3", "-m", "pip", "install", "--no-index", "--find-links=packages", "--target=.", "meridel");
+    runCommand(
+        directory,
+        "/usr/bin/python3",
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--find-links=packages",
+        "--target=.",
+        "meridel");
     try (Stream<Path> packages = Files.list(directory.resolve("packages"))) {
-      Path archive = packages.filter(path -> path.toString().endsWith(".tgz")).findAny().orElseThrow();
+      Path archive =
+          packages.filter(path -> path.toString().endsWith(".tgz")).findAny().orElseThrow();
       runCommand(directory, "npm", "install", "--offline", "--prefix=.", archive);
     }
     for (Language language : Language.values()) {
       Path sources = CHECKOUT.resolve("clients").resolve(language.clientName);
-      Files.copy(sources.resolve(language.driverFile), directory.resolve("driver" + language.extension));
+      Files.copy(
+          sources.resolve(language.driverFile), directory.resolve("driver" + language.extension));
       String example = Files.readString(sources.resolve("README.md")).split("```\\w*\n", -1)[1];
       Files.writeString(directory.resolve("example" + language.extension), example);
     }
@@ -111,7 +121,8 @@ class HttpClientsTest {
       }
       JsonNode values = findConflicts(south, last);
       assertThat(values.findValuesAsText("payload")).containsExactlyInAnyOrder("coal", "express");
-      Map<String, JsonNode> tokens = Map.of("first", values.at("/0/token"), "second", values.at("/1/token"));
+      Map<String, JsonNode> tokens =
+          Map.of("first", values.at("/0/token"), "second", values.at("/1/token"));
       assertThat(south.runCommand("compareTokens", tokens).asText()).isEqualTo("CONCURRENT");
       assertThat(findConflicts(north, south.publish("tracks/7", "decided"))).isEmpty();
     }
@@ -134,9 +145,11 @@ class HttpClientsTest {
       assertThat(proxy.droppedCount).hasValue(1);
 
       staying.setTimeoutMillis(5_000);
-      assertThat(staying.tryPublish("log", "hold").path("error").asText()).isEqualTo("OutcomeUnknownError");
+      assertThat(staying.tryPublish("log", "hold").path("error").asText())
+          .isEqualTo("OutcomeUnknownError");
       staying.setTimeoutMillis(500);
-      assertThat(staying.tryPublish("log", "refused").path("error").asText()).isEqualTo("RefusedError");
+      assertThat(staying.tryPublish("log", "refused").path("error").asText())
+          .isEqualTo("RefusedError");
       proxy.dropping.set(false);
       staying.setTimeoutMillis(TIMEOUT.toMillis());
       staying.publish("log", "release");
@@ -144,12 +157,18 @@ class HttpClientsTest {
       expectRefusal(direct.tryPublish("log/#", "wildcard"), "invalid_message");
       expectRefusal(direct.tryPublish("log", "x".repeat(2 << 20)), "too_large");
       expectRefusal(direct.tryPublish("log", "x".repeat(16 << 20)), "too_large");
-      assertThat(direct.runCommand("subscribe", Map.of("filter", "#", "start", "no cursor")).has("error")).isTrue();
-      direct.runCommand("publish", Map.of("subject", "log", "bytes", List.of(255, 0), "retain", false));
+      assertThat(
+              direct
+                  .runCommand("subscribe", Map.of("filter", "#", "start", "no cursor"))
+                  .has("error"))
+          .isTrue();
+      direct.runCommand(
+          "publish", Map.of("subject", "log", "bytes", List.of(255, 0), "retain", false));
       direct.publish("log", "a\n\nb");
 
       direct.waitForPayload("a\n\nb");
-      assertThat(direct.payloads).containsExactly("resent elsewhere", "hold", "release", "ÿ\0", "a\n\nb");
+      assertThat(direct.payloads)
+          .containsExactly("resent elsewhere", "hold", "release", "ÿ\0", "a\n\nb");
     }
   }
 
@@ -163,9 +182,13 @@ class HttpClientsTest {
     pages.start();
     String origin = "http://127.0.0.1:" + pages.getAddress().getPort();
     try (Browser browser = new Browser(profile)) {
-      cluster = harness.start(ClusterSpec.create(2, 2).withSettings(Map.of("allowedOrigins", List.of(origin))));
+      cluster =
+          harness.start(
+              ClusterSpec.create(2, 2).withSettings(Map.of("allowedOrigins", List.of(origin))));
       browser.openPage(origin + "/console/index.html");
-      waitUntil("the page's script has run", () -> browser.evaluateScript("!!document.forms[0]?.onsubmit").equals("true"));
+      waitUntil(
+          "the page's script has run",
+          () -> browser.evaluateScript("!!document.forms[0]?.onsubmit").equals("true"));
       browser.evaluateScript(
           "document.forms[0].servers.value = '%s'; document.forms[0].requestSubmit()"
               .formatted(listAddresses("site1-1", "site1-2")));
@@ -183,7 +206,9 @@ class HttpClientsTest {
       browser.waitForText(".conflict + .conflict", "Conflict");
       assertThat(browser.getText("tbody")).contains("<b>coal</b>", "express");
 
-      String keptValue = browser.evaluateScript("const row = document.querySelector('.conflict'); row.querySelector('button').click(); row.cells[1].textContent");
+      String keptValue =
+          browser.evaluateScript(
+              "const row = document.querySelector('.conflict'); row.querySelector('button').click(); row.cells[1].textContent");
       waitUntil("the conflict is resolved", () -> browser.getText(".conflict").isEmpty());
       assertThat(browser.getText("tbody td + td")).isEqualTo(keptValue);
     } finally {
@@ -192,7 +217,8 @@ class HttpClientsTest {
   }
 
   private void publishValue(String site, String payload) {
-    harness.connectClient(harness.createClientOptions(site))
+    harness
+        .connectClient(harness.createClientOptions(site))
         .publish(OutgoingMessage.of("tracks/7", payload.getBytes(UTF_8)).withRetain())
         .join();
   }
@@ -202,8 +228,11 @@ class HttpClientsTest {
     assertThat(answer.path("reason").asText()).isEqualTo(reason);
   }
 
-  private static boolean awaitStable(ClientDriver driver, JsonNode outcome, int millis) throws IOException {
-    return driver.runCommand("awaitStable", Map.of("token", outcome.get("token"), "millis", millis)).asBoolean();
+  private static boolean awaitStable(ClientDriver driver, JsonNode outcome, int millis)
+      throws IOException {
+    return driver
+        .runCommand("awaitStable", Map.of("token", outcome.get("token"), "millis", millis))
+        .asBoolean();
   }
 
   private static JsonNode findConflicts(ClientDriver driver, JsonNode outcome) throws IOException {
@@ -211,7 +240,9 @@ class HttpClientsTest {
   }
 
   private String listAddresses(String... servers) {
-    return Stream.of(servers).map(server -> cluster.describeServer(server).http()).collect(Collectors.joining(","));
+    return Stream.of(servers)
+        .map(server -> cluster.describeServer(server).http())
+        .collect(Collectors.joining(","));
   }
 
   private static ClientDriver startDriver(Language language, String addresses) throws IOException {
