@@ -36,7 +36,7 @@ final class FrameWriter {
 
   void addFrame(ClientFrame frame) {
     if ((frame instanceof ClientFrame.GetRetained || frame instanceof ClientFrame.RepeatRetained)
-        && serverVersion >= ClientProtocol.USERS_VERSION) {
+        && serverVersion >= ClientProtocol.INVESTIGATION_VERSION) {
       addFrame(new ClientFrame.AcceptRetainedUsers(), 0);
     }
     addFrame(frame, 0);

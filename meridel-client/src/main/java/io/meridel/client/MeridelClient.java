@@ -7,12 +7,15 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.ClientFrame;
+import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.GroupMember;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.MessageLimits;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -249,6 +252,28 @@ public final class MeridelClient implements AutoCloseable {
     Frontier frontier = token.requireCluster(getClusterId());
     return Request.sendWithoutResult(
         exchanges, threads, id -> new ClientFrame.AwaitStable(id, frontier));
+  }
+
+  /**
+   * Finds a cursor for {@link SubscriptionOptions#startAfter}. Every message whose {@link
+   * Message#getAcceptedAtMillis} is {@code time} or later follows it. So do older ones that the
+   * server has not delivered yet, or that depend on a later one.
+   */
+  public CompletableFuture<Token> findCursorAt(Instant time) {
+    if (connections.getWelcome().version() < ClientProtocol.INVESTIGATION_VERSION) {
+      return CompletableFuture.failedFuture(
+          new MeridelException(
+              ErrorCode.UNSUPPORTED_VERSION,
+              "a start at a time needs a server of release 0.4.0 or later"));
+    }
+    long clusterId = getClusterId();
+    long timeMillis = time.toEpochMilli();
+    return Request.send(
+        exchanges,
+        threads,
+        id -> new ClientFrame.FindCursor(id, timeMillis),
+        ServerFrame.CurrentFrontier.class,
+        reply -> new Token(clusterId, reply.frontier()));
   }
 
   /** Returns the present server's status as JSON, or fails after the connect timeout. */

@@ -15,6 +15,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.Timestamps;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -91,6 +92,12 @@ final class EventStream implements Subscriber.Sink {
               new EventStream(
                       exchange, options, new Subscription.Start.After(values.getCursor()), true)
                   .begin(values));
+    } else if (lastEventId.isEmpty() && Timestamps.isTime(from)) {
+      exchange.awaitResult(
+          exchange.api.services.getQueries().findCursorAt(Query.parseTime("from", from)),
+          cursor ->
+              new EventStream(exchange, options, new Subscription.Start.After(cursor), false)
+                  .begin(null));
     } else {
       new EventStream(exchange, options, parseStart(exchange.api, lastEventId, from), false)
           .begin(null);
@@ -169,7 +176,8 @@ final class EventStream implements Subscriber.Sink {
           new Subscription.Start.After(
               api.checkToken(
                   "from",
-                  Query.parseToken("\"from\" is not earliest, latest, state or a cursor", from)));
+                  Query.parseToken(
+                      "\"from\" is not earliest, latest, state, a time or a cursor", from)));
     };
   }
 

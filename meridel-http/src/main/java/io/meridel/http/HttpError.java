@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.meridel.json.InvalidInputException;
 import io.meridel.server.session.SessionException;
+import io.meridel.services.admin.AdminException;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.InvalidMessageException;
@@ -49,6 +50,7 @@ final class HttpError extends RuntimeException {
       case HttpError error -> error;
       case CompletionException _ when cause.getCause() != null -> convert(cause.getCause());
       case SessionException failure -> new HttpError(failure.getCode(), detail);
+      case AdminException refusal -> new HttpError(refusal.getCode(), detail);
       case InvalidInputException input ->
           new HttpError(HttpResponseStatus.BAD_REQUEST, input.getReason(), detail);
       case JsonProcessingException syntax ->

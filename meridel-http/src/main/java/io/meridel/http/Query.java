@@ -3,6 +3,7 @@ package io.meridel.http;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Timestamps;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +57,17 @@ final class Query {
     } catch (MalformedDataException e) {
       throw new HttpError(
           HttpResponseStatus.BAD_REQUEST, "invalid_token", source + ": " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns milliseconds since the epoch. The plus of an offset may have been decoded as a space.
+   */
+  static long parseTime(String name, String text) {
+    try {
+      return Timestamps.parse(text.replace(' ', '+')).toEpochMilli();
+    } catch (IllegalArgumentException e) {
+      throw createError("parameter \"" + name + "\": " + e.getMessage());
     }
   }
 

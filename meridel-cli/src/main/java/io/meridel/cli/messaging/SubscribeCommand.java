@@ -6,12 +6,15 @@ import io.meridel.client.MeridelException;
 import io.meridel.client.SubscriptionOptions;
 import io.meridel.command.CommandException;
 import io.meridel.command.ConnectionOptions;
+import io.meridel.wire.client.Token;
+import io.meridel.wire.message.Timestamps;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,9 +62,9 @@ public final class SubscribeCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       defaultValue = "earliest",
-      paramLabel = "earliest|latest|state|CURSOR",
+      paramLabel = "earliest|latest|state|TIME|CURSOR",
       description =
-          "Where to start (default: ${DEFAULT-VALUE}, the oldest message in the log). state prints the retained messages, and then every later message.")
+          "Where to start (default: ${DEFAULT-VALUE}, the oldest message in the log). state prints the retained messages, and then every later message. A time is like 2027-01-10T08:00:00Z.")
   private String from;
 
   @Option(
@@ -255,7 +258,28 @@ public final class SubscribeCommand implements Callable<Integer> {
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  private SubscriptionOptions createSubscriptionOptions() {
+  private Token findCursorAtTime() throws InterruptedException, ExecutionException {
+    Instant time;
+    try {
+      time = Timestamps.parse(from);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), "--from " + e.getMessage(), e);
+    }
+    try (MeridelClient client = MeridelClient.connect(connection.createClientOptions())) {
+      return client.findCursorAt(time).get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      throw new CommandException(
+          "no server that has caught up found the cursor of "
+              + from
+              + " within "
+              + ANSWER_TIMEOUT_SECONDS
+              + " s",
+          e);
+    }
+  }
+
+  private SubscriptionOptions createSubscriptionOptions()
+      throws InterruptedException, ExecutionException {
     if (messageCount < 0) {
       throw new ParameterException(spec.commandLine(), "--count " + messageCount + " is negative");
     }
@@ -270,6 +294,9 @@ public final class SubscribeCommand implements Callable<Integer> {
     if (durableName != null) {
       options.setDurableName(ArgumentText.requireDecoded("--durable", durableName));
     }
+    if (Timestamps.isTime(from)) {
+      return options.startAfter(findCursorAtTime());
+    }
     return switch (from) {
       case "earliest" -> options.startAtEarliest();
       case "latest" -> options.startAtLatest();
@@ -277,7 +304,7 @@ public final class SubscribeCommand implements Callable<Integer> {
       default ->
           options.startAfter(
               ArgumentText.parseToken(
-                  "--from is not earliest, latest, state or a valid cursor", from));
+                  "--from is not earliest, latest, state, a time or a valid cursor", from));
     };
   }
 }

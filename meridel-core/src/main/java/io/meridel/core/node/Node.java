@@ -7,6 +7,7 @@ import io.meridel.protocol.service.ReplicatedStateMachine;
 import io.meridel.protocol.subscription.CursorLeases;
 import io.meridel.services.admin.Administration;
 import io.meridel.services.group.Groups;
+import io.meridel.services.investigation.Investigation;
 import io.meridel.services.retained.RetainedSource;
 import io.meridel.services.session.SessionStore;
 import io.meridel.wire.CausalOrder;
@@ -212,6 +213,8 @@ public interface Node {
   boolean acceptMove(String server, List<Frontier> cursors, boolean waiting);
 
   NodeStatus getStatus();
+
+  Investigation getInvestigation();
 
   /** Returns the cluster's feature level as this server knows it. Thread-safe. */
   int getFeatureLevel();

@@ -59,6 +59,7 @@ import io.meridel.services.admin.FeatureLevels;
 import io.meridel.services.admin.LocalSettings;
 import io.meridel.services.group.Groups;
 import io.meridel.services.group.JoinQuota;
+import io.meridel.services.investigation.Investigation;
 import io.meridel.services.retained.GapStarts;
 import io.meridel.services.retained.RetainedBatches;
 import io.meridel.services.retained.RetainedStore;
@@ -89,6 +90,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final CurrentView view = new CurrentView();
   public final SyncQueue syncQueue;
   public final Journal journal;
+  final Investigation investigation;
   public final SegmentTable segments = new SegmentTable();
   public final Budget budget;
   public final KeepRule keepRule;
@@ -135,6 +137,7 @@ public final class NodeAssembly implements ReplicatedState {
     links = new Links(context, network, roster);
     syncQueue = new SyncQueue(context);
     journal = new Journal(context, syncQueue, streams);
+    investigation = new Investigation(context, journal, streams);
     budget = new Budget(context.getLog(), segments);
     custody = new Custody(context, streams, journal, syncQueue, budget);
     groups = new Groups(context, roster, view, new JoinQuota(context.getLog(), streams, budget));

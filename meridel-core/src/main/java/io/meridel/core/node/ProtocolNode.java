@@ -17,6 +17,7 @@ import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.subscription.CursorLeases;
 import io.meridel.services.admin.Administration;
 import io.meridel.services.group.Groups;
+import io.meridel.services.investigation.Investigation;
 import io.meridel.services.retained.RetainedSource;
 import io.meridel.services.session.SessionStore;
 import io.meridel.storage.Log;
@@ -465,6 +466,11 @@ public final class ProtocolNode implements Node {
   @Override
   public long getLogBudgetBytes() {
     return parts.retention.budgetAdjuster.getTargetBytes();
+  }
+
+  @Override
+  public Investigation getInvestigation() {
+    return parts.investigation;
   }
 
   @Override

@@ -208,6 +208,11 @@ final class NativeRequests {
               id,
               () -> services.queries.checkMove(currentServer, cursors, waiting),
               _ -> new ServerFrame.Done(id));
+      case ClientFrame.FindCursor(long id, long timeMillis) ->
+          runQuery(
+              id,
+              () -> services.queries.findCursorAt(timeMillis),
+              cursor -> new ServerFrame.CurrentFrontier(id, cursor));
       case ClientFrame.GetStatus(long id) ->
           runQuery(id, services.statusSource, json -> new ServerFrame.Json(id, json));
       case ClientFrame.Admin(long id, String request) ->

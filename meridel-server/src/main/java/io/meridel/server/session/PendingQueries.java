@@ -85,6 +85,18 @@ public final class PendingQueries implements NodeListener {
     return result;
   }
 
+  /** Fails while this server is catching up, since it may then lack most of the history. */
+  public CompletableFuture<Frontier> findCursorAt(long timeMillis) {
+    CompletableFuture<Frontier> cursor = new CompletableFuture<>();
+    return findCurrentFrontier(PreviousServers.NONE)
+        .thenComposeAsync(
+            _ -> {
+              loop.getNode().getInvestigation().findCursorAt(timeMillis, cursor::complete);
+              return cursor;
+            },
+            loop);
+  }
+
   CompletableFuture<Frontier> awaitDelivered(Frontier cursor) {
     return submit(comparisons, node -> node.hasDelivered(cursor) ? cursor : null);
   }

@@ -15,6 +15,9 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +101,20 @@ class HttpApiTest {
       assertThat(stream.getEvents().subList(0, 3))
           .extracting(event -> event.id() != null)
           .containsExactly(false, false, true);
+    }
+  }
+
+  @Test
+  void startsAtATime() throws InterruptedException {
+    server.publish("{'subject':'timed','payload':'before'}");
+    Thread.sleep(5);
+    String time =
+        OffsetDateTime.now(ZoneOffset.ofHours(1)).truncatedTo(ChronoUnit.MILLIS).toString();
+    Thread.sleep(100);
+    server.publish("{'subject':'timed','payload':'after'}");
+    try (Curl.Stream stream = server.subscribe("subject=timed&from=" + time)) {
+      stream.waitForPayload("after");
+      assertThat(stream.getPayloads()).containsExactly("after");
     }
   }
 
@@ -217,6 +234,7 @@ class HttpApiTest {
       /v1/messages?subject=%zz | 400 | invalid_request | malformed query
       /v1/messages?views=yes | 400 | invalid_request | true or false
       /v1/messages?from=newest | 400 | invalid_token | earliest, latest
+      /v1/messages?from=2027-01-10T08:00:00 | 400 | invalid_request | with an offset
       /v1/messages?from=FOREIGN | 400 | wrong_cluster | another cluster
       /v1/retained?timeoutMillis=0 | 400 | invalid_request | 1..300000
       /v1/messages?from=OVERSIZED | 413 | too_large | 16384

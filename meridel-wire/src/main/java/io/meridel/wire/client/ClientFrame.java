@@ -193,7 +193,7 @@ public sealed interface ClientFrame {
 
   /**
    * Lets the connection's later retained pages have users. It needs {@link
-   * ClientProtocol#USERS_VERSION}.
+   * ClientProtocol#INVESTIGATION_VERSION}.
    */
   @Tag(110)
   record AcceptRetainedUsers() implements ClientFrame {}
@@ -264,6 +264,13 @@ public sealed interface ClientFrame {
   /** {@link ServerFrame.Compared} follows as soon as the server can decide. */
   @Tag(11)
   record Compare(long id, Frontier first, Frontier second) implements ClientFrame {}
+
+  /**
+   * Asks for the cursor before the messages that were accepted from {@code timeMillis} on. {@link
+   * ServerFrame.CurrentFrontier} follows. It needs {@link ClientProtocol#INVESTIGATION_VERSION}.
+   */
+  @Tag(111)
+  record FindCursor(long id, long timeMillis) implements ClientFrame {}
 
   /** {@link ServerFrame.Compacted} follows at once. */
   @Tag(12)

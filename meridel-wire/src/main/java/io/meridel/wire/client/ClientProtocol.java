@@ -18,8 +18,10 @@ public final class ClientProtocol {
    */
   public static final int SERVER_VERSION = 4;
 
-  /** The first {@link #SERVER_VERSION} that knows the users of messages. */
-  public static final int USERS_VERSION = 4;
+  /**
+   * The first {@link #SERVER_VERSION} that knows the users of messages, and finds cursors by time.
+   */
+  public static final int INVESTIGATION_VERSION = 4;
 
   /** The bound on the writers in a {@link ClientFrame.DeclareEntryMarks}. */
   public static final int MAX_ENTRY_MARKS = 16;
