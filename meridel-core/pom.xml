@@ -25,5 +25,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.meridel</groupId>
+      <artifactId>meridel-storage</artifactId>
+      <version>${project.version}</version>
+      <classifier>simulated</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

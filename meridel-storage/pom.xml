@@ -23,6 +23,27 @@
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>io/meridel/storage/simulated/**</exclude>
+              </excludes>
+            </configuration>
+          </execution>
+          <!-- The simulated disk is for this module's tests and the simulator, and no part of the product. -->
+          <execution>
+            <id>simulated-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>simulated</classifier>
+              <includes>
+                <include>io/meridel/storage/simulated/**</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
             <goals>
               <goal>test-jar</goal>
             </goals>

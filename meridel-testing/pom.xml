@@ -20,6 +20,12 @@
     </dependency>
     <dependency>
       <groupId>io.meridel</groupId>
+      <artifactId>meridel-storage</artifactId>
+      <version>${project.version}</version>
+      <classifier>simulated</classifier>
+    </dependency>
+    <dependency>
+      <groupId>io.meridel</groupId>
       <artifactId>meridel-examples</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

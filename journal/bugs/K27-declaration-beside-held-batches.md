@@ -18,4 +18,4 @@ A search covers 8,192 batches a second.
 
 ## Tests
 
-`OperationsScenarioTest.producerGapIsDeclaredBesideThousandsOfHeldSharedBatches`
+`LostRangeScenarioTest.producerGapIsDeclaredBesideThousandsOfHeldSharedBatches`

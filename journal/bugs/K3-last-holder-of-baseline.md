@@ -20,4 +20,4 @@ absent server.
 
 ## Tests
 
-`DiskRemovalScenarioTest.onlyBaselineIsCopiedBeforeTheNextDiskAndTheCopyOutlastsReadErrors`
+`StateCopyScenarioTest.onlyBaselineIsCopiedBeforeTheNextDiskAndTheCopyOutlastsReadErrors`

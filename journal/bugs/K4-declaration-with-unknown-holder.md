@@ -33,5 +33,5 @@ None.
 
 ## Tests
 
-`OperationsScenarioTest.declarationNeedsAnswerOfServerThatRetiredOneAdded` and `declarationAsksAConnectedServerThatTheClusterFileLacks`.
+`LostRangeScenarioTest.declarationNeedsAnswerOfServerThatRetiredOneAdded` and `declarationAsksAConnectedServerThatTheClusterFileLacks`.
 `declarationWithAnOldClusterFileIsRefused` is expected to fail.

@@ -19,4 +19,4 @@ Without a whole copy, reads of the state need an operator.
 
 ## Tests
 
-`DiskRemovalScenarioTest.remainderOfTheRetainedStateIsServedOnlyAfterADeclaration` and `retainedStateReturnsWhenItsFilesAreReadableAgain`
+`StateCopyScenarioTest.remainderOfTheRetainedStateIsServedOnlyAfterADeclaration` and `retainedStateReturnsWhenItsFilesAreReadableAgain`

@@ -8,4 +8,4 @@
 
 **Fix.** Such a log also takes a barrier, which is one small record. Its successors still wait outside.
 
-**Test.** `ResendScenarioTest.fullSitesAnswerEachOthersBarriers`.
+**Test.** `UnansweredFailoverScenarioTest.fullSitesAnswerEachOthersBarriers`.

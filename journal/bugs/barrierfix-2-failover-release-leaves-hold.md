@@ -13,4 +13,4 @@ server instead would let a delayed copy remove a later hold, as in [K5](K5-late-
 
 **Cost.** None: the same query round comes before the transmission instead of after it.
 
-**Test.** `ResendScenarioTest.failoverToALaggingSiteRemovesTheHold`, `CrossSiteFailoverTest.deletionRemovesAHoldThatTheFailedServerHadReported`. `failoverAcrossASplitRemovesAHoldAfterTheLastFrontier` is an expected failure.
+**Test.** `UnansweredFailoverScenarioTest.failoverToALaggingSiteRemovesTheHold`, `CrossSiteFailoverTest.deletionRemovesAHoldThatTheFailedServerHadReported`. `failoverAcrossASplitRemovesAHoldAfterTheLastFrontier` is an expected failure.

@@ -8,4 +8,4 @@
 
 **Fix.** For an app that has left it, a site counted only while at most one of its servers was absent. [causal-2](causal-2-peer-answers-for-failed-server.md) has the stricter rule that replaced this, and its cost.
 
-**Test.** `ResendScenarioTest.serverThatLacksTheHoldDoesNotAnswerForItsSite`.
+**Test.** `UnansweredFailoverScenarioTest.serverThatLacksTheHoldDoesNotAnswerForItsSite`.

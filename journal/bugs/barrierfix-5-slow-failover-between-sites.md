@@ -11,5 +11,5 @@
 **Result.** In the tester's script, six kills gave 1,103, 504, 481, 367, 712 and 366 ms, and no message was held. The script's limit is 1 s, so that run failed. A later one passed with 353, 583, 154, 120, 333 and 142 ms, and a failover inside the site then took 153 to 675 ms.
 All servers and the client shared 3 cores. The slow kill was not traced.
 
-**Test.** `ResendScenarioTest.failoverToAnotherSiteDoesNotWaitForAViewChange`. `DelayBoundScenarioTest.failoverToAnotherSiteIsPromptWhileAFurtherServerIsAbsent`
+**Test.** `UnansweredFailoverScenarioTest.failoverToAnotherSiteDoesNotWaitForAViewChange`. `DelayBoundScenarioTest.failoverToAnotherSiteIsPromptWhileAFurtherServerIsAbsent`
 is expected to fail: the two silent servers could have acknowledged a hold, so the message is held. The simulator does not show the slow kill; it takes at most 300 ms.

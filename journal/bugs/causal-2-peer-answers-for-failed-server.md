@@ -16,4 +16,4 @@ In seed 710128 the hold was stored with a server that was not added yet, so no f
 
 **Cost.** An app that leaves its site after its server's crash is held while any second server of the roster is absent, until one of them returns or the second is retired. An app that stays in its site is not affected.
 
-**Test.** `failoverFollowsASecondCopyAtAServerThatTheLastFrontierAdds`, `ResendScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`. `failoverWaitsForASecondCopyAtAServerThatTheRosterLacks` is an expected failure.
+**Test.** `failoverFollowsASecondCopyAtAServerThatTheLastFrontierAdds`, `UnansweredFailoverScenarioTest.serverThatIsCutOffFromTheFailedOneDoesNotAnswerForIt` and `firstServerAnswersABarrierWhileTwoOthersAreAbsent`. `failoverWaitsForASecondCopyAtAServerThatTheRosterLacks` is an expected failure.

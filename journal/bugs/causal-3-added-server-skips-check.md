@@ -10,4 +10,4 @@
 
 **Cost.** Such a message waits for every site, and not only for its server's.
 
-**Test.** `ResendScenarioTest.failoverFromAServerThatWasAddedInTheSplitWaits`. No test adds a whole site.
+**Test.** `UnansweredFailoverScenarioTest.failoverFromAServerThatWasAddedInTheSplitWaits`. No test adds a whole site.

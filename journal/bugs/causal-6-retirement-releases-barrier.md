@@ -11,4 +11,4 @@ The client's next site delivered the release, while the hold's other holder was 
 
 **Cost.** Retiring the failed server does not release its apps at other sites while further servers are absent.
 
-**Test.** `ResendScenarioTest.retirementOfTheFailedServerDoesNotReleaseItsClient`. Its four cases fail without the fix.
+**Test.** `UnansweredFailoverScenarioTest.retirementOfTheFailedServerDoesNotReleaseItsClient`. Its four cases fail without the fix.

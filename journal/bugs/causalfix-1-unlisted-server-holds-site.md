@@ -9,4 +9,4 @@
 **Fix.** A frontier answer says whether the server is ready and in the roster. The client names the site of one whose last answer said no, and only that site is asked.
 The first version did not name such a server at all, which caused [trace-1](trace-1-just-ready-server.md).
 
-**Test.** `ResendScenarioTest.serverThatIsNotAddedYetDoesNotHoldItsClientInAnIsolatedSite`.
+**Test.** `UnansweredFailoverScenarioTest.serverThatIsNotAddedYetDoesNotHoldItsClientInAnIsolatedSite`.

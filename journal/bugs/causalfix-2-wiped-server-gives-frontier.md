@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ResendScenarioTest.firstServerWithAnEmptyDiskGivesNoFrontierForItsPreviousOne`.
+**Test.** `UnansweredFailoverScenarioTest.firstServerWithAnEmptyDiskGivesNoFrontierForItsPreviousOne`.

@@ -10,4 +10,4 @@
 
 **Cost.** While a server is absent, an app that leaves a wiped server for another site without an answer is held. So it is in a cluster that was started with `--bootstrap` and has never been whole.
 
-**Test.** `ResendScenarioTest.firstServerWithAnEmptyDiskDoesNotAnswerForItsPreviousOne`.
+**Test.** `UnansweredFailoverScenarioTest.firstServerWithAnEmptyDiskDoesNotAnswerForItsPreviousOne`.

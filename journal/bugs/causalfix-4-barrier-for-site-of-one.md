@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ResendScenarioTest.otherSiteAnswersABarrierForAnAbsentSiteOfOneServer`.
+**Test.** `UnansweredFailoverScenarioTest.otherSiteAnswersABarrierForAnAbsentSiteOfOneServer`.

@@ -20,4 +20,4 @@ While no reachable server has the state, the log fills, and then refuses sends.
 
 ## Tests
 
-`DiskRemovalScenarioTest.laterValuesStayInTheLogWhileNoServerHasTheState`
+`StateCopyScenarioTest.laterValuesStayInTheLogWhileNoServerHasTheState`

@@ -10,4 +10,4 @@
 
 **Cost.** A delivery of that server's last second is not followed. It acknowledges nothing by then, unless it had just become ready, and failed and was retired before the client reached another server.
 
-**Test.** `ResendScenarioTest.drainedRetiredServerDoesNotHoldItsClientWhileAnotherSiteIsCutOff`.
+**Test.** `UnansweredFailoverScenarioTest.drainedRetiredServerDoesNotHoldItsClientWhileAnotherSiteIsCutOff`.

@@ -13,4 +13,4 @@ Asking all sites at every failover would make each crash wait for the slowest li
 
 **Cost.** Such an app waits for a round over all reachable sites, and during a merge for its end.
 
-**Test.** `ResendScenarioTest.laggingSitePeerAsksTheOtherSitesAfterTheLastFrontier`.
+**Test.** `UnansweredFailoverScenarioTest.laggingSitePeerAsksTheOtherSitesAfterTheLastFrontier`.

@@ -10,4 +10,4 @@
 
 **Cost.** If that server becomes ready and acknowledges a hold before the client has reached the next one, the messages of that interval do not follow the hold.
 
-**Test.** `ResendScenarioTest.wipedServerThatRefusesDoesNotHoldItsClientWhileAnotherServerIsDown`.
+**Test.** `UnansweredFailoverScenarioTest.wipedServerThatRefusesDoesNotHoldItsClientWhileAnotherServerIsDown`.

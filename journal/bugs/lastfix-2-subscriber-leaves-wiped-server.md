@@ -9,4 +9,4 @@
 **Not fixed.** A ready server answers `UNAVAILABLE` too, for an incomplete copy. Omitting a server after that answer would bring back [trace-1](trace-1-just-ready-server.md), a release before its hold,
 which is worse than this wait. An answer that tells the two apart was not built.
 
-**Test.** `ResendScenarioTest.wipedServerDoesNotHoldAClientThatLeavesBeforeItsRefusal`, an expected failure.
+**Test.** `UnansweredFailoverScenarioTest.wipedServerDoesNotHoldAClientThatLeavesBeforeItsRefusal`, an expected failure.

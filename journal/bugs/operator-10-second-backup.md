@@ -24,7 +24,7 @@ A drain can take up to 3 s longer.
 ## Tests
 
 `MaintenanceTest.verificationReadsTheRetainedAndSpillFilesAndRejectsANestedBackup` and
-`DiskRemovalScenarioTest.drainSaysWhetherItsDirectoryIsACompleteBackup`
+`StateCopyScenarioTest.drainSaysWhetherItsDirectoryIsACompleteBackup`
 
 A drain just after an absence had ended gave up on the baseline at once, because the checkpoint that awaited stability was old. With all servers
 in the view it now waits for up to 3 s from its own start. `drainSaysWhetherItsDirectoryIsACompleteBackup` failed without that.

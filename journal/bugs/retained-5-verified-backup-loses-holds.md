@@ -12,4 +12,4 @@ fixes.
 ## Tests
 
 `MaintenanceTest.verificationReadsTheRetainedAndSpillFilesAndRejectsANestedBackup` and
-`DiskRemovalScenarioTest.remainderOfTheRetainedStateIsServedOnlyAfterADeclaration`. In the reproduction, `log verify` reports the damage.
+`StateCopyScenarioTest.remainderOfTheRetainedStateIsServedOnlyAfterADeclaration`. In the reproduction, `log verify` reports the damage.

@@ -21,5 +21,5 @@ A page takes a round trip, so smaller pages make a copy slower over a fast, long
 
 ## Tests
 
-`DiskRemovalScenarioTest.retainedStateCrossesASlowLinkOnce` and `RetainedStateTest.subjectSpansThePagesOfATransfer`. The reproduction took 18 s and 6
+`StateCopyScenarioTest.retainedStateCrossesASlowLinkOnce` and `RetainedStateTest.subjectSpansThePagesOfATransfer`. The reproduction took 18 s and 6
 MiB.

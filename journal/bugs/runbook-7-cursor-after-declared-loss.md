@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-`OperationsScenarioTest.cursorThatCoversLostMessagesGetsTheNotice`
+`LostRangeScenarioTest.cursorThatCoversLostMessagesGetsTheNotice`

@@ -23,5 +23,5 @@ Between two unknown openings, only the sequencers' clocks give the order.
 
 ## Tests
 
-`OperationsScenarioTest.declarationWaitsForHeldMessagesThatTheLostStreamMayFollow`. The reproduction, changed to follow the refusal's advice, gets the
+`LostRangeScenarioTest.declarationWaitsForHeldMessagesThatTheLostStreamMayFollow`. The reproduction, changed to follow the refusal's advice, gets the
 hold and then the release.

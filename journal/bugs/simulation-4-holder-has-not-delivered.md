@@ -16,5 +16,5 @@ A log near its limit does not take such a batch, so the header that waits in mem
 **Cost.** A failover to another site also waits for the backlog that the answering servers have stored. After 3 s its messages are held behind a site barrier, until the failed server returns or the others form one view.
 The queries and their answers each have one more field.
 
-**Test.** `ResendScenarioTest.failoverFollowsAHoldThatItsOtherHolderHasNotDelivered`, seed 90997, and `UndeliveredHolderScenarioTest`. Three of that class's cases fail without the fix, and one without the headers in memory.
+**Test.** `UnansweredFailoverScenarioTest.failoverFollowsAHoldThatItsOtherHolderHasNotDelivered`, seed 90997, and `UndeliveredHolderScenarioTest`. Three of that class's cases fail without the fix, and one without the headers in memory.
 The bug was never shown on real processes.

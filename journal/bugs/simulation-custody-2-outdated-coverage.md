@@ -11,4 +11,4 @@ That custodian was the absent server.
 
 **Cost.** `log.custodyAudited` is false for a moment after a server leaves the view.
 
-**Test.** `DiskRemovalScenarioTest.diskIsNeededUntilAReachableServerHasItsLatestBaseline`.
+**Test.** `StateCopyScenarioTest.diskIsNeededUntilAReachableServerHasItsLatestBaseline`.

@@ -10,4 +10,4 @@
 
 **Cost.** An app that publishes while its server is catching up, and continues across a split before that server has answered, is held like any other, unless that server has [refused it](failoverfix-4-wiped-server-holds-app.md).
 
-**Test.** `ResendScenarioTest.failoverFollowsAServerThatHasJustBecomeReady`.
+**Test.** `UnansweredFailoverScenarioTest.failoverFollowsAServerThatHasJustBecomeReady`.
