@@ -15,6 +15,7 @@ import io.meridel.cli.setup.ConfigCommand;
 import io.meridel.cli.setup.InitCommand;
 import io.meridel.cli.setup.UserCommand;
 import io.meridel.cli.status.StatusCommand;
+import io.meridel.cli.trace.TraceCommand;
 import io.meridel.command.CommandLines;
 import io.meridel.devcluster.DevCommand;
 import io.meridel.loadgen.BenchCommand;
@@ -43,6 +44,7 @@ public final class Main {
           DemoCommand.class,
           DevCommand.class,
           StatusCommand.class,
+          TraceCommand.class,
           InitCommand.class,
           ServerCommand.class,
           AotCacheCommand.class,

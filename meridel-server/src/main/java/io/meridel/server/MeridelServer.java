@@ -5,6 +5,7 @@ import io.meridel.core.node.ProtocolNode;
 import io.meridel.server.admin.OperatorCommands;
 import io.meridel.server.admin.SecurityCommands;
 import io.meridel.server.admin.ServerAddresses;
+import io.meridel.server.admin.TraceCommands;
 import io.meridel.server.config.Address;
 import io.meridel.server.config.LocalConfig;
 import io.meridel.server.config.ServerConfig;
@@ -184,6 +185,7 @@ public final class MeridelServer implements AutoCloseable {
     sessions = services;
     OperatorCommands commands = new OperatorCommands(config, loop);
     commands.registerWith(services.getAdminCommands());
+    new TraceCommands(config, loop).registerWith(services.getAdminCommands());
     if (security != null) {
       security.registerWith(services.getAdminCommands());
       loop.addCycleHook(() -> security.startIfUsersAreKnown(loop.getNode()));

@@ -6,6 +6,7 @@ import io.meridel.client.Message;
 import io.meridel.client.RetainedState;
 import io.meridel.client.SubscriptionListener;
 import io.meridel.client.View;
+import io.meridel.command.TerminalText;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.client.Token;
 import java.io.BufferedWriter;
@@ -15,19 +16,16 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a subscription's events until the message count is reached or an error occurs. */
 final class EventPrinter implements SubscriptionListener {
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
   private final @Nullable JsonLinesWriter jsonWriter;
   private final Writer textWriter;
@@ -265,13 +263,8 @@ final class EventPrinter implements SubscriptionListener {
     }
   }
 
-  /** Escapes control characters, so that a payload cannot forge a line or drive the terminal. */
   private void writeTextLine(String line) throws IOException {
-    textWriter.write(
-        CONTROL_CHARACTER
-            .matcher(line)
-            .replaceAll(
-                match -> "\\\\x" + HexFormat.of().toHexDigits((byte) match.group().charAt(0))));
+    textWriter.write(TerminalText.escapeControlCharacters(line));
     textWriter.write('\n');
   }
 

@@ -2,11 +2,17 @@ package io.meridel.services.investigation;
 
 import io.meridel.protocol.journal.Journal;
 import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.services.admin.AdminException;
+import io.meridel.storage.BatchLocation;
+import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.message.MessageId;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Read-only searches of this server's log. All calls and callbacks are on the node's thread. */
 public final class Investigation {
@@ -16,6 +22,18 @@ public final class Investigation {
   private final Journal journal;
   private final StreamTable streams;
   private int searchCount;
+
+  /** {@code position} is null if the server has no copy, or if the search has {@code timedOut}. */
+  public record SearchResult(@Nullable Position position, boolean timedOut) {}
+
+  /**
+   * What this server has of one position.
+   *
+   * @param onDisk whether the batch is synced, and neither freed nor damaged
+   * @param custodian whether the batch's header names this server as one
+   */
+  public record CopyState(
+      boolean received, boolean delivered, boolean stable, boolean onDisk, boolean custodian) {}
 
   public Investigation(Context context, Journal journal, StreamTable streams) {
     this.context = context;
@@ -31,6 +49,43 @@ public final class Investigation {
     new TimeSearch(
             new HeaderReader(context.getLog()), journal, streams, timeMillis, countSearch(callback))
         .start();
+  }
+
+  /** Returns whether {@code id} is delivered here, or was passed over as declared lost. */
+  public boolean hasPassed(MessageId id) {
+    return context.getLog().getProducerMark(id.producer().getNumberingKey()) >= id.sequence();
+  }
+
+  /** {@code nextStep} runs a task on the node's thread, after live work has had its turn. */
+  public void findMessage(
+      MessageId id, long timeoutMicros, Executor nextStep, Consumer<SearchResult> callback) {
+    new MessageSearch(context, journal, streams, nextStep, id, timeoutMicros, countSearch(callback))
+        .start(hasPassed(id));
+  }
+
+  public CopyState describeCopy(Position position) {
+    StreamState stream = streams.find(position.stream());
+    long sequence = position.sequence();
+    if (stream == null) {
+      return new CopyState(false, false, false, false, false);
+    }
+    BatchLocation location = context.getLog().findBatch(position.stream(), sequence);
+    return new CopyState(
+        stream.getReceived() >= sequence,
+        stream.getDelivered() >= sequence,
+        stream.getStable() >= sequence,
+        location != null && stream.getDurable() >= sequence,
+        location != null && location.custodian());
+  }
+
+  /** {@code callback} borrows the batch, or gets null. */
+  public void readBatch(Position position, Consumer<@Nullable Batch> callback) {
+    BatchLocation location = context.getLog().findBatch(position.stream(), position.sequence());
+    if (location == null) {
+      callback.accept(null);
+    } else {
+      context.getLog().readBatch(location, callback);
+    }
   }
 
   private <T> Consumer<T> countSearch(Consumer<T> callback) {

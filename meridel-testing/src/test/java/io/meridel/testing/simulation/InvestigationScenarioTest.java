@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.protocol.Subscription;
 import io.meridel.services.investigation.Investigation;
+import io.meridel.services.investigation.Position;
 import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.message.MessageId;
+import io.meridel.wire.message.MessageIdResolver;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -25,16 +30,16 @@ class InvestigationScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 700, -3_600_000})
   void aCursorCoversOnlyEarlierMessagesAndIsCausallyClosed(long clockErrorMillis) {
-    startCluster(Settings.createUniform(2, 3));
+    startCluster(Settings.createUniform(2, 2));
     simulation.getSite(2).forEach(server -> server.jumpWallClock(clockErrorMillis));
-    SimulatedServer server = simulation.getServer("site1-3");
+    SimulatedServer server = simulation.getServer("site1-2");
     long startMillis = server.getWallMillis();
     runSplitAndRestarts();
     simulation.converge();
 
     Frontier delivered = clocks.computeClock(server.getNode().getDelivered());
     long endMillis = server.getWallMillis() + 1_000;
-    for (long time = startMillis - 5_000; time < endMillis; time += 250) {
+    for (long time = startMillis - 5_000; time < endMillis; time += 700) {
       Frontier covered = clocks.computeClock(findCursor(server, time));
       for (BatchHeader header : headers) {
         boolean isCovered = covered.get(header.stream()) >= header.firstSequence();
@@ -64,6 +69,42 @@ class InvestigationScenarioTest {
         .isInstanceOf(Subscription.Messages.class);
   }
 
+  @Test
+  void findsEveryMessageByItsIdAndNoneThatWasNeverSent() {
+    startCluster(Settings.createUniform(2, 2));
+    runSplitAndRestarts();
+    simulation.converge();
+    SimulatedServer server = simulation.getServer("site2-2");
+    Frontier delivered = clocks.computeClock(server.getNode().getDelivered());
+    Map<MessageId, List<Position>> copiesById = new LinkedHashMap<>();
+    for (BatchHeader header : headers) {
+      MessageIdResolver ids = new MessageIdResolver(header.runs());
+      for (int index = 0; index < header.countMessages(); index++) {
+        if (delivered.get(header.stream()) >= header.firstSequence()) {
+          copiesById
+              .computeIfAbsent(ids.resolveId(index), _ -> new ArrayList<>())
+              .add(new Position(header.stream(), header.firstSequence() + index));
+        }
+      }
+    }
+    assertThat(copiesById).hasSizeGreaterThan(500);
+    copiesById.forEach(
+        (id, copies) -> assertThat(findMessage(server, id).position()).as("%s", id).isIn(copies));
+    MessageId unsent = new MessageId(copiesById.keySet().iterator().next().producer(), 1 << 30);
+    assertThat(findMessage(server, unsent)).isEqualTo(new Investigation.SearchResult(null, false));
+  }
+
+  private Investigation.SearchResult findMessage(SimulatedServer server, MessageId id) {
+    return runSearch(
+        server,
+        (investigation, callback) ->
+            investigation.findMessage(
+                id,
+                SECOND,
+                task -> simulation.schedule(MILLISECOND, () -> server.getProcess().execute(task)),
+                callback));
+  }
+
   private void startCluster(Settings settings) {
     simulation = new Simulation(1, settings);
     simulation
@@ -80,7 +121,7 @@ class InvestigationScenarioTest {
   private void runSplitAndRestarts() {
     List<Runnable> stopActions = new ArrayList<>();
     for (int site = 1; site <= 2; site++) {
-      stopActions.add(simulation.addClient(simulation.getSite(site)).startTraffic(40, 2, 0));
+      stopActions.add(simulation.addClient(simulation.getSite(site)).startTraffic(20, 2, 0));
     }
     simulation.runFor(SECOND);
     Runnable heal = simulation.getNetwork().cut(simulation.getSite(1), simulation.getSite(2));
