@@ -1,6 +1,7 @@
 package io.meridel.benchmarks;
 
 import io.meridel.benchmarks.clients.ClientsCommand;
+import io.meridel.benchmarks.consumers.ConsumersCommand;
 import io.meridel.benchmarks.http.HttpCommand;
 import io.meridel.benchmarks.merge.MergeCommand;
 import io.meridel.benchmarks.merge.ReplayCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Spec;
       ReplayCommand.class,
       ClientsCommand.class,
       SubscribersCommand.class,
+      ConsumersCommand.class,
       RetainedCommand.class,
       HttpCommand.class,
       CopiesCommand.class,

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,10 @@ public final class ClientSubscription implements AutoCloseable {
   private volatile boolean acknowledged;
 
   private volatile ServerFrame.@Nullable DurableAttached attachment;
+
+  /** Set if another client has taken the durable subscription, or it needs an earlier start. */
+  private volatile @Nullable MeridelException endingConflict;
+
   private volatile long id;
   private volatile boolean closed;
   private volatile Frontier processedCursor = Frontier.EMPTY;
@@ -92,14 +97,19 @@ public final class ClientSubscription implements AutoCloseable {
   /**
    * Stores a durable subscription's cursor. The future completes once that is on the server's disk,
    * and on that of a second copy's server if one is reachable. It fails with {@code NOT_FOUND} if
-   * the subscription was deleted, also if its name is in use again. Calls during one round trip
-   * share a request, so an app may acknowledge each message.
+   * the subscription was deleted, also if its name is in use again, and with {@code CONFLICT} if
+   * another client has attached to it. Calls during one round trip share a request, so an app may
+   * acknowledge each message.
    */
   public CompletableFuture<@Nullable Void> acknowledge(Token cursor) {
     if (durableName.isEmpty()) {
       throw new IllegalStateException("acknowledge requires a subscription with a durable name");
     }
     Frontier frontier = cursor.requireCluster(clusterId);
+    MeridelException conflict = endingConflict;
+    if (conflict != null) {
+      return CompletableFuture.failedFuture(conflict);
+    }
     // A join would grow forever, and an earlier cursor in place of a later one only repeats
     // messages.
     acknowledgedCursor = frontier;
@@ -144,6 +154,24 @@ public final class ClientSubscription implements AutoCloseable {
           };
     }
     start(timeout);
+  }
+
+  Frontier getProcessedCursor() {
+    return processedCursor;
+  }
+
+  /** Opens the subscription, and passes a refusal to the listener. */
+  void startInBackground() {
+    synchronized (table) {
+      id = table.open(receiver);
+    }
+    CompletableFuture<?> unused =
+        started.whenComplete(
+            (cursor, error) -> {
+              if (error instanceof MeridelException refusal) {
+                executor.execute(() -> dispatchError(refusal));
+              }
+            });
   }
 
   void start(Duration timeout) {
@@ -256,6 +284,7 @@ public final class ClientSubscription implements AutoCloseable {
     private final List<String> filters;
     private final boolean withViews;
     private final int windowBytes;
+    private final @Nullable LongFunction<ClientFrame> scopedRequest;
     private ClientFrame.StartPosition start;
     private Frontier receivedCursor;
     private @Nullable Runnable stateCallback;
@@ -273,6 +302,7 @@ public final class ClientSubscription implements AutoCloseable {
       filters = List.copyOf(options.filters);
       withViews = options.withViews;
       windowBytes = options.windowBytes;
+      scopedRequest = options.scopedRequest;
       start = options.start;
       receivedCursor =
           options.cursor == null ? Frontier.EMPTY : options.cursor.requireCluster(clusterId);
@@ -283,6 +313,9 @@ public final class ClientSubscription implements AutoCloseable {
     public ClientFrame createOpeningFrame(long exchangeId) {
       waitAnnounced = false;
       unreturnedBytes = 0;
+      if (scopedRequest != null) {
+        return scopedRequest.apply(exchangeId);
+      }
       ClientFrame.Subscribe request =
           new ClientFrame.Subscribe(
               exchangeId,
@@ -311,12 +344,17 @@ public final class ClientSubscription implements AutoCloseable {
 
     @Override
     public boolean dependsOnConnection() {
-      return durableName.isEmpty() && lag.getQueuedBytes() > windowBytes / 2;
+      return canMoveToCursor() && lag.getQueuedBytes() > windowBytes / 2;
     }
 
     @Override
     public boolean canMoveToCursor() {
-      return durableName.isEmpty();
+      return durableName.isEmpty() && scopedRequest == null;
+    }
+
+    @Override
+    public boolean onDisconnected() {
+      return scopedRequest != null;
     }
 
     @Override
@@ -384,6 +422,9 @@ public final class ClientSubscription implements AutoCloseable {
 
     @Override
     public void onFailure(MeridelException error) {
+      if (error.getCode() == ErrorCode.CONFLICT) {
+        endingConflict = error;
+      }
       if (!started.completeExceptionally(error)) {
         executor.execute(() -> dispatchError(error));
       }

@@ -46,6 +46,11 @@ interface Exchange {
   /** The server cannot serve the exchange now, so the next connection opens it again. */
   default void onUnavailable(String reason) {}
 
+  /** The connection has ended. Returns whether the exchange ends with it, with no error. */
+  default boolean onDisconnected() {
+    return false;
+  }
+
   /** The exchange has ended with an error. */
   void onFailure(MeridelException error);
 

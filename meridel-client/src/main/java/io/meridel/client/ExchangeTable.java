@@ -9,7 +9,6 @@ import io.meridel.wire.client.ServerFrame;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,10 +193,13 @@ final class ExchangeTable {
     errorsBySuspendedId.clear();
     waitingIds.clear();
     hasTrimmedCursor = false;
-    for (Iterator<Exchange> open = exchanges.values().iterator(); open.hasNext(); ) {
-      Exchange exchange = open.next();
-      if (!exchange.isRepeatable()) {
-        open.remove();
+    // An exchange may cancel others.
+    for (long id : List.copyOf(exchanges.keySet())) {
+      Exchange exchange = exchanges.get(id);
+      if (exchange == null || exchange.onDisconnected()) {
+        removeExchange(id);
+      } else if (!exchange.isRepeatable()) {
+        removeExchange(id);
         exchange.onFailure(
             new MeridelException(
                 ErrorCode.UNAVAILABLE,
@@ -275,7 +277,7 @@ final class ExchangeTable {
 
   synchronized void close() {
     closed = true;
-    exchanges.values().forEach(Exchange::onClientClosed);
+    List.copyOf(exchanges.values()).forEach(Exchange::onClientClosed);
     exchanges.clear();
   }
 }

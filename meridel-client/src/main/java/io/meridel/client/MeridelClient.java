@@ -170,6 +170,27 @@ public final class MeridelClient implements AutoCloseable {
   }
 
   /**
+   * Joins a consumer group, or creates it. Its members share one durable subscription, and each
+   * partition of that has one owner. It returns once a server has accepted the member.
+   *
+   * @throws MeridelException with {@code CONFLICT} if the group has other partitions or filters, or
+   *     if no server answers within the connect timeout
+   */
+  public ConsumerMember joinConsumerGroup(
+      ConsumerOptions consumerOptions, ConsumerListener listener) {
+    ServerFrame.Welcome welcome = connections.getWelcome();
+    if (welcome.version() < ClientProtocol.CONSUMER_GROUPS_VERSION) {
+      throw new MeridelException(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "server " + welcome.server() + " has no consumer groups, which need release 0.4.0");
+    }
+    ConsumerMember member =
+        new ConsumerMember(exchanges, threads, context, getClusterId(), consumerOptions, listener);
+    member.start(options.connectTimeout);
+    return member;
+  }
+
+  /**
    * Returns the retained messages that match any of {@code filters}, or all if there is none. The
    * state covers what the sites of the server's view have acknowledged, except messages that are
    * held.

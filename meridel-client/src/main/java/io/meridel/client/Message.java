@@ -8,6 +8,7 @@ import io.meridel.wire.message.MessageId;
 import io.meridel.wire.message.MessageReader;
 import io.meridel.wire.message.RetainedBlocks;
 import io.meridel.wire.message.RetainedMessage;
+import io.meridel.wire.message.SubjectLevels;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Message {
   private byte @Nullable [] payload;
   private @Nullable List<Header> headers;
   private byte @Nullable [] encodedHeaders;
+
+  /** Null outside a consumer group. */
+  @Nullable Assignment assignment;
 
   Message(Origin origin, MessageId id, long streamSequence, MessageReader reader) {
     this.origin = origin;
@@ -162,6 +166,10 @@ public final class Message {
     headers = source.getHeaders();
     payload = source.copyPayload();
     detach();
+  }
+
+  SubjectLevels readLevels(SubjectLevels levels) {
+    return requireReader().readLevels(levels);
   }
 
   void detach() {

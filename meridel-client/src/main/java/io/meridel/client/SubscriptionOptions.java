@@ -6,6 +6,7 @@ import io.meridel.wire.message.SubjectFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ public final class SubscriptionOptions {
   int windowBytes = 32 << 20;
   boolean borrowMessages;
   @Nullable Duration cursorTimeout;
+
+  /** Opens a subscription that ends with its connection, in place of the settings above. */
+  @Nullable LongFunction<ClientFrame> scopedRequest;
 
   /** Adds an MQTT topic filter. A message that matches several filters arrives once. */
   public SubscriptionOptions addFilter(String filter) {

@@ -1,6 +1,7 @@
 package io.meridel.wire;
 
 import java.util.List;
+import java.util.Optional;
 
 /** A change to replicated state. It travels in a batch header and applies on delivery. */
 public sealed interface ControlRecord {
@@ -160,6 +161,7 @@ public sealed interface ControlRecord {
    *
    * @param generation see {@link DurableIdentity}
    * @param filters sorted. They are empty in a copy of release 0.1.0 until its next attachment.
+   *     Those of a consumer group include its {@link Partitioning#formatTerm partitioning}.
    * @param skipped see {@link DurableRange}
    * @param limitBytes the most that the copy may keep, or 0
    * @param limitExceeded whether it has therefore ended, and keeps nothing
@@ -188,6 +190,14 @@ public sealed interface ControlRecord {
 
     public boolean matchesEverything() {
       return filters.isEmpty() || filters.contains("#");
+    }
+
+    public List<String> listSubjectFilters() {
+      return filters.stream().filter(term -> !Partitioning.isTerm(term)).toList();
+    }
+
+    public Optional<Partitioning> findPartitioning() {
+      return Partitioning.findInTerms(filters);
     }
 
     public boolean acceptsFilters(List<String> others) {

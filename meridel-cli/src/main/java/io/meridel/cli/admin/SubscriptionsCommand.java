@@ -28,8 +28,8 @@ public final class SubscriptionsCommand {
         output.println(reply);
         return;
       }
-      String format = "%-24s  %-16s  %-12s  %-14s  %-10s  %s%n";
-      output.printf(format, "NAME", "SERVER", "OWNER", "STATE", "LIMIT", "FILTERS");
+      String format = "%-24s  %-16s  %-12s  %-14s  %-10s  %-10s  %s%n";
+      output.printf(format, "NAME", "SERVER", "OWNER", "STATE", "LIMIT", "PARTITIONS", "FILTERS");
       for (JsonNode copy : reply.path("subscriptions")) {
         long limitBytes = copy.path("limitBytes").asLong();
         output.printf(
@@ -41,6 +41,7 @@ public final class SubscriptionsCommand {
                 ? "deleting"
                 : copy.path("limitExceeded").asBoolean() ? "limit_exceeded" : "active",
             limitBytes == 0 ? "none" : new ByteSize(limitBytes),
+            copy.path("partitions").asInt() == 0 ? "none" : copy.path("partitions"),
             copy.path("filters"));
       }
     }

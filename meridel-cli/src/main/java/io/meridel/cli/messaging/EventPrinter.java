@@ -1,5 +1,6 @@
 package io.meridel.cli.messaging;
 
+import io.meridel.client.Assignment;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelException;
 import io.meridel.client.Message;
@@ -45,7 +46,7 @@ final class EventPrinter implements SubscriptionListener {
 
   private @Nullable Message lastMessage;
   private @Nullable MessageCommand command;
-  private Consumer<Token> onCommandSucceeded = _ -> {};
+  private Consumer<Message> messageListener = _ -> {};
 
   EventPrinter(OutputStream output, boolean jsonLines, boolean printsProgress, long messageCount)
       throws IOException {
@@ -58,37 +59,74 @@ final class EventPrinter implements SubscriptionListener {
     }
   }
 
-  /** Passes each message to {@code command} in place of the output, and then its cursor on. */
-  synchronized void setCommand(MessageCommand command, Consumer<Token> onSucceeded) {
+  /** Passes each message to {@code command} in place of the output. */
+  synchronized void setCommand(MessageCommand command) {
     this.command = command;
-    onCommandSucceeded = onSucceeded;
+  }
+
+  /** {@code listener} gets each message for which {@link #printMessage} returns true. */
+  synchronized void setMessageListener(Consumer<Message> listener) {
+    messageListener = listener;
   }
 
   @Override
-  public synchronized void onMessage(Message message) {
+  public void onMessage(Message message) {
+    printMessage(message, null);
+  }
+
+  /** Returns false if the message is discarded, or its output or command has failed. */
+  synchronized boolean printMessage(Message message, @Nullable Assignment assignment) {
     if (finished.isDone()) {
-      return;
+      return false;
     }
-    lastMessage = message;
     runOutput(
         () -> {
           if (command != null) {
             flushWriters();
-            runCommand(command, message);
+            runCommand(command, message, assignment);
           } else if (jsonWriter != null) {
-            jsonWriter.writeMessage(message);
+            jsonWriter.writeMessage(message, assignment);
           } else {
             writeTextLine(
                 message.getSubject()
                     + " "
                     + new String(message.getPayload(), StandardCharsets.UTF_8));
           }
-          lastCursor = message::getCursor;
         });
+    if (finished.isCompletedExceptionally()) {
+      return false;
+    }
+    lastMessage = message;
+    lastCursor = message::getCursor;
+    messageListener.accept(message);
     lastEventNanos = System.nanoTime();
     if (--remainingCount == 0) {
       finished.complete(true);
     }
+    return true;
+  }
+
+  /** A revocation is also printed after the last message. */
+  synchronized void printAssignment(boolean assigned, Assignment assignment) {
+    runOutput(
+        () -> {
+          if (jsonWriter != null) {
+            jsonWriter.writeAssignment(assigned, assignment);
+          } else {
+            writeTextLine(
+                "# %s partition %d, epoch %d"
+                    .formatted(
+                        assigned ? "assigned" : "revoked",
+                        assignment.getPartition(),
+                        assignment.getEpoch()));
+          }
+          flushWriters();
+        });
+    lastEventNanos = System.nanoTime();
+  }
+
+  boolean isFinished() {
+    return finished.isDone();
   }
 
   @Override
@@ -192,8 +230,8 @@ final class EventPrinter implements SubscriptionListener {
     return isIdle(timeout) && finished.complete(false);
   }
 
-  /** Discards all later events. */
-  synchronized void stop() {
+  /** Discards all later events. It does not wait for the output or a command. */
+  void stop() {
     finished.complete(true);
   }
 
@@ -246,10 +284,10 @@ final class EventPrinter implements SubscriptionListener {
     lastEventNanos += System.nanoTime() - startNanos;
   }
 
-  private void runCommand(MessageCommand command, Message message) {
+  private void runCommand(
+      MessageCommand command, Message message, @Nullable Assignment assignment) {
     try {
-      command.run(message);
-      onCommandSucceeded.accept(message.getCursor());
+      command.run(message, assignment);
     } catch (IOException e) {
       finished.completeExceptionally(e);
     }

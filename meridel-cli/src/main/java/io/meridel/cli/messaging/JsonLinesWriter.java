@@ -2,6 +2,7 @@ package io.meridel.cli.messaging;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.meridel.client.Assignment;
 import io.meridel.client.Message;
 import io.meridel.client.PublishOutcome;
 import io.meridel.client.View;
@@ -12,6 +13,7 @@ import io.meridel.wire.client.Token;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes outcomes, messages and views as JSON Lines. Nothing is visible until {@link #flush}. */
 final class JsonLinesWriter {
@@ -39,7 +41,7 @@ final class JsonLinesWriter {
     endLine();
   }
 
-  void writeMessage(Message message) throws IOException {
+  void writeMessage(Message message, @Nullable Assignment assignment) throws IOException {
     generator.writeStartObject();
     JsonOutput.writeMessage(
         generator,
@@ -55,6 +57,21 @@ final class JsonLinesWriter {
             message.isRecovered(),
             message.getToken(),
             message.getCursor()));
+    if (assignment != null) {
+      writePartition(assignment);
+    }
+    endLine();
+  }
+
+  void writeAssignment(boolean assigned, Assignment assignment) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("type", assigned ? "assigned" : "revoked");
+    writePartition(assignment);
+    if (assigned) {
+      generator.writeBooleanField("contested", assignment.isContested());
+    } else {
+      generator.writeBooleanField("lost", assignment.isLost());
+    }
     endLine();
   }
 
@@ -79,6 +96,11 @@ final class JsonLinesWriter {
 
   void flush() throws IOException {
     generator.flush();
+  }
+
+  private void writePartition(Assignment assignment) throws IOException {
+    generator.writeNumberField("partition", assignment.getPartition());
+    generator.writeNumberField("epoch", assignment.getEpoch());
   }
 
   private void endLine() throws IOException {

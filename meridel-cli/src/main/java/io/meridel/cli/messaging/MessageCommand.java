@@ -1,5 +1,6 @@
 package io.meridel.cli.messaging;
 
+import io.meridel.client.Assignment;
 import io.meridel.client.Message;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shell command of {@code subscribe --exec}. A message reaches it only through its standard
@@ -14,7 +16,7 @@ import java.util.Map;
  */
 record MessageCommand(String commandLine, boolean jsonLines) {
   /** Runs the command for {@code message}, and throws unless it exits with 0. */
-  void run(Message message) throws IOException {
+  void run(Message message, @Nullable Assignment assignment) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder("/bin/sh", "-c", commandLine)
             .redirectOutput(Redirect.INHERIT)
@@ -22,7 +24,11 @@ record MessageCommand(String commandLine, boolean jsonLines) {
     Map<String, String> environment = builder.environment();
     environment.put("MERIDEL_ID", message.getId().toString());
     environment.put("MERIDEL_SUBJECT", message.getSubject());
-    byte[] input = jsonLines ? encodeLine(message) : message.getPayload();
+    if (assignment != null) {
+      environment.put("MERIDEL_PARTITION", String.valueOf(assignment.getPartition()));
+      environment.put("MERIDEL_EPOCH", String.valueOf(assignment.getEpoch()));
+    }
+    byte[] input = jsonLines ? encodeLine(message, assignment) : message.getPayload();
     Process process = builder.start();
     try (OutputStream standardInput = process.getOutputStream()) {
       standardInput.write(input);
@@ -37,10 +43,11 @@ record MessageCommand(String commandLine, boolean jsonLines) {
     }
   }
 
-  private static byte[] encodeLine(Message message) throws IOException {
+  private static byte[] encodeLine(Message message, @Nullable Assignment assignment)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     JsonLinesWriter writer = new JsonLinesWriter(bytes);
-    writer.writeMessage(message);
+    writer.writeMessage(message, assignment);
     writer.flush();
     return bytes.toByteArray();
   }

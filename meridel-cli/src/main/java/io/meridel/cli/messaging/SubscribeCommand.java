@@ -1,6 +1,9 @@
 package io.meridel.cli.messaging;
 
-import io.meridel.client.ClientSubscription;
+import static io.meridel.cli.messaging.MessageSource.hasSucceeded;
+
+import io.meridel.cli.messaging.MessageSource.Acknowledgement;
+import io.meridel.client.ConsumerOptions;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.MeridelException;
 import io.meridel.client.SubscriptionOptions;
@@ -26,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,6 +49,31 @@ public final class SubscribeCommand implements Callable<Integer> {
   private enum AckMode {
     FLUSH,
     STDIN
+  }
+
+  private static final class GroupOptions {
+    @Option(
+        names = "--partitions",
+        required = true,
+        paramLabel = "N",
+        description =
+            "Share the durable subscription with other subscribers. Each of its N partitions has one owner.")
+    int partitionCount;
+
+    @Option(
+        names = "--key-level",
+        required = true,
+        paramLabel = "L",
+        description = "The level of the subject, counted from 1, that selects the partition.")
+    int keyLevel;
+
+    @Option(
+        names = "--processing-timeout",
+        defaultValue = "60s",
+        paramLabel = "DURATION",
+        description =
+            "Give up the partitions if one message takes longer (default: ${DEFAULT-VALUE}).")
+    Duration processingTimeout = Duration.ZERO;
   }
 
   @Spec private CommandSpec spec;
@@ -88,6 +117,9 @@ public final class SubscribeCommand implements Callable<Integer> {
           "Run this shell command for each message, with the payload or the JSON line as its input. Exit code 0 acknowledges the message, and any other ends the subscriber.")
   private @Nullable String commandLine;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable GroupOptions group;
+
   @Option(names = "--views", description = "Also print transitional and regular views.")
   private boolean withViews;
 
@@ -120,52 +152,48 @@ public final class SubscribeCommand implements Callable<Integer> {
     if (from.equals("state")) {
       printer.expectState();
     }
-    Acknowledger acknowledger = new Acknowledger(String.valueOf(durableName));
     if (commandLine != null) {
-      printer.setCommand(new MessageCommand(commandLine, jsonLines), acknowledger::acknowledge);
+      printer.setCommand(new MessageCommand(commandLine, jsonLines));
     }
+    ConsumerOptions consumerOptions = createConsumerOptions(options);
     try (MeridelClient client = MeridelClient.connect(connection.createClientOptions());
-        ClientSubscription subscription = client.subscribe(options, printer)) {
+        MessageSource source =
+            consumerOptions == null
+                ? SubscriptionSource.open(client, options, printer, selectAcknowledgement())
+                : GroupSource.open(client, consumerOptions, printer, selectAcknowledgement())) {
       printer.restartIdleTimer();
       if (durableName != null) {
-        acknowledger.setSubscription(subscription);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopPrinting(printer)));
       }
       try {
-        runSubscription(client, subscription, printer, acknowledger);
+        readSource(client, source, printer);
       } catch (ExecutionException e) {
         // A failed command or input leaves the earlier acknowledgements valid.
         if (!(e.getCause() instanceof MeridelException)) {
-          acknowledger.awaitConfirmed(Duration.ofSeconds(ANSWER_TIMEOUT_SECONDS));
+          awaitConfirmation(source);
         }
         throw e;
       }
-      acknowledger.awaitConfirmed(Duration.ofSeconds(ANSWER_TIMEOUT_SECONDS));
+      awaitConfirmation(source);
     } finally {
       ended.countDown();
     }
     return 0;
   }
 
-  private void runSubscription(
-      MeridelClient client,
-      ClientSubscription subscription,
-      EventPrinter printer,
-      Acknowledger acknowledger)
+  private void readSource(MeridelClient client, MessageSource source, EventPrinter printer)
       throws IOException, InterruptedException, ExecutionException {
-    boolean acknowledgesFlushed =
-        durableName != null && commandLine == null && ackMode != AckMode.STDIN;
     CompletableFuture<?> input =
         ackMode == AckMode.STDIN
-            ? CursorInput.startReading(System.in, acknowledger::acknowledge)
+            ? CursorInput.startReading(System.in, source::acknowledgeCursor)
             : new CompletableFuture<>();
     boolean idle = false;
     try {
       while (!idle && !printer.awaitFinished(CHECK_INTERVAL)) {
-        if (acknowledger.isConfirmed() && acknowledgesFlushed) {
-          acknowledger.acknowledge(printer.flushAndGetCursor(subscription));
+        if (hasSucceeded(source.getConfirmation())) {
+          source.acknowledgeFlushed();
         }
-        if (hasEnded(input) && messageCount == Long.MAX_VALUE && idleTimeout == null) {
+        if (hasSucceeded(input) && messageCount == Long.MAX_VALUE && idleTimeout == null) {
           printer.stop();
         }
         if (idleTimeout != null && printer.isIdle(idleTimeout)) {
@@ -177,29 +205,59 @@ public final class SubscribeCommand implements Callable<Integer> {
     } finally {
       printer.flush();
     }
-    Optional<String> waitReason = subscription.getWaitReason();
+    Optional<String> waitReason = source.getWaitReason();
     if (idle && waitReason.isPresent()) {
       throw new CommandException("still waiting at the idle timeout: " + waitReason.get());
     }
-    if (acknowledgesFlushed) {
-      acknowledger.acknowledge(printer.flushAndGetCursor(subscription));
-    }
+    source.acknowledgeFlushed();
     while (ackMode == AckMode.STDIN
-        && !hasEnded(input)
+        && !hasSucceeded(input)
         && !signalled
-        && !acknowledger.covers(printer.getMessageCursor())) {
+        && source.awaitsCursors()) {
       Thread.sleep(CHECK_INTERVAL);
     }
   }
 
-  /** Throws the failure of {@code input}, if it has one. */
-  private static boolean hasEnded(CompletableFuture<?> input)
+  private void awaitConfirmation(MessageSource source)
       throws InterruptedException, ExecutionException {
-    boolean done = input.isDone();
-    if (done) {
-      input.get();
+    try {
+      source.getConfirmation().get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      throw new CommandException(
+          "no server confirmed the cursor of '%s' within %d s, so processed messages may repeat"
+              .formatted(durableName, ANSWER_TIMEOUT_SECONDS),
+          e);
     }
-    return done;
+  }
+
+  private Acknowledgement selectAcknowledgement() {
+    if (durableName == null) {
+      return Acknowledgement.NEVER;
+    }
+    if (commandLine != null) {
+      return Acknowledgement.AFTER_COMMAND;
+    }
+    return ackMode == AckMode.STDIN ? Acknowledgement.BY_CURSOR : Acknowledgement.AFTER_FLUSH;
+  }
+
+  /** Returns null without {@code --partitions}. */
+  private @Nullable ConsumerOptions createConsumerOptions(SubscriptionOptions options) {
+    if (group == null) {
+      return null;
+    }
+    if (durableName == null || withViews || printsProgress) {
+      throw new ParameterException(
+          spec.commandLine(), "--partitions needs --durable, and excludes --views and --progress");
+    }
+    try {
+      return new ConsumerOptions(
+              options.setBorrowMessages(ackMode != AckMode.STDIN),
+              group.partitionCount,
+              group.keyLevel)
+          .setProcessingTimeout(group.processingTimeout);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
   }
 
   private void checkAckMode() throws IOException {
@@ -229,8 +287,7 @@ public final class SubscribeCommand implements Callable<Integer> {
   /** Lets the main thread acknowledge what it has printed, before a signal ends the process. */
   private void stopPrinting(EventPrinter printer) {
     signalled = true;
-    // The printer's monitor is held while the output blocks.
-    Thread.startVirtualThread(printer::stop);
+    printer.stop();
     try {
       var _ = ended.await(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {

@@ -3,6 +3,7 @@ package io.meridel.core.node;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.membership.Readiness;
 import io.meridel.protocol.query.FrontierQueries;
+import io.meridel.protocol.query.MessageRouter;
 import io.meridel.protocol.sequencing.Publishing;
 import io.meridel.protocol.subscription.CursorLocator;
 import io.meridel.protocol.view.CurrentView;
@@ -25,6 +26,7 @@ import io.meridel.services.admin.RetirementRisk;
 import io.meridel.services.admin.RosterChange;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.RefusalReason;
+import java.util.List;
 
 /** Constructs the operator's commands, and connects durable subscriptions to the other servers. */
 record AdminWiring(
@@ -32,7 +34,8 @@ record AdminWiring(
     Links links,
     CurrentView view,
     Publishing publishing,
-    FrontierQueries queries)
+    FrontierQueries queries,
+    MessageRouter router)
     implements DurableSubscriptions.Peers {
   static Administration createAdministration(NodeAssembly parts) {
     DurableSubscriptions durableSubscriptions =
@@ -44,7 +47,12 @@ record AdminWiring(
             parts.retention.pins,
             parts.retention.space,
             new AdminWiring(
-                parts.readiness, parts.links, parts.view, parts.publishing, parts.queries),
+                parts.readiness,
+                parts.links,
+                parts.view,
+                parts.publishing,
+                parts.queries,
+                parts.router),
             new PauseCatchUp(
                 parts.context, parts.links, parts.view, parts.readiness, parts.barrier));
     Drain drain =
@@ -174,6 +182,11 @@ record AdminWiring(
   @Override
   public boolean isInView(long server) {
     return view.contains(server);
+  }
+
+  @Override
+  public List<Long> listViewMembers() {
+    return view.getMembers();
   }
 
   @Override

@@ -67,6 +67,7 @@ import io.meridel.services.session.ClientSessions;
 import io.meridel.wire.Batch;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.peer.ConsumerFrame;
 import io.meridel.wire.peer.QueryMessage;
 import io.meridel.wire.peer.RoutedFrame;
 import io.meridel.wire.peer.RoutedMessage;
@@ -378,6 +379,7 @@ public final class NodeAssembly implements ReplicatedState {
   private void onRoutedMessage(RoutedFrame.Endpoint origin, RoutedMessage message) {
     switch (message) {
       case QueryMessage query -> queryRounds.onMessage(origin, query);
+      case ConsumerFrame frame -> administration.durableSubscriptions.groups.onFrame(origin, frame);
       case SessionFrame frame ->
           sessions.onFrame(origin.site(), frame, reply -> router.send(origin, reply));
     }

@@ -5,6 +5,7 @@ import io.meridel.storage.StreamRange;
 import io.meridel.wire.Codec;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PartitionCursor;
 import io.meridel.wire.Tag;
 import io.meridel.wire.peer.RepairFrame;
 import java.util.List;
@@ -219,4 +220,10 @@ public record JournalRecord(JournalPosition before, Event event) {
   /** A value that only this server keeps. */
   @Tag(95)
   public record LocalSettingChanged(String key, String value) implements Event {}
+
+  /** Joins {@code entries} into the cursors of a consumer group. From feature level 2 on. */
+  @Tag(110)
+  public record PartitionCursorsStored(
+      String name, long generation, Frontier skipped, List<PartitionCursor> entries)
+      implements Event {}
 }

@@ -19,6 +19,7 @@ import io.meridel.services.admin.FeatureLevels;
 import io.meridel.services.admin.LossDeclaration;
 import io.meridel.services.admin.RosterChange;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Partitioning;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.client.Token;
 import java.util.Comparator;
@@ -49,6 +50,8 @@ public final class OperatorCommands {
       String owner,
       String server,
       List<String> filters,
+      int partitions,
+      int keyLevel,
       String cursor,
       long limitBytes,
       boolean limitExceeded,
@@ -231,7 +234,9 @@ public final class OperatorCommands {
         copy.name(),
         Authenticator.parseUser(copy.owner()),
         listing.server(),
-        copy.filters(),
+        copy.listSubjectFilters(),
+        copy.findPartitioning().map(Partitioning::partitionCount).orElse(0),
+        copy.findPartitioning().map(Partitioning::keyLevel).orElse(0),
         new Token(clusterId, copy.cursor()).toString(),
         copy.limitBytes(),
         copy.limitExceeded(),

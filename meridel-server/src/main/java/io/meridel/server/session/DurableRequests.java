@@ -8,6 +8,7 @@ import io.meridel.services.admin.DurableSubscriptions.Attachment;
 import io.meridel.services.admin.DurableSubscriptions.Target;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.client.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ final class DurableRequests {
    * it.
    */
   private final Map<String, Attached> attachedByName = new HashMap<>();
+
+  /**
+   * The conflicts that have ended this connection's attachments. Only the node's thread uses it.
+   */
+  private final Map<String, AdminException> conflictsByName = new HashMap<>();
 
   private DurableRequests(NodeLoop loop, DurableSubscriptions.Caller caller) {
     this.loop = loop;
@@ -72,6 +78,9 @@ final class DurableRequests {
 
           @Override
           public void onEnded(AdminException cause) {
+            if (cause.getCode() == ErrorCode.CONFLICT) {
+              conflictsByName.put(name, cause);
+            }
             onEnded.accept(cause);
           }
         };
@@ -85,6 +94,9 @@ final class DurableRequests {
                     attachment,
                     getSubscriptions().attach(name, caller, request, attachment),
                     request.filters()));
+            if (getSubscriptions().isAttached(name, attachment)) {
+              conflictsByName.remove(name);
+            }
           } catch (AdminException refusal) {
             onEnded.accept(refusal);
           }
@@ -115,6 +127,11 @@ final class DurableRequests {
     CompletableFuture<Boolean> attempts =
         queries.retryUntilDone(
             () -> {
+              AdminException conflict = conflictsByName.get(name);
+              if (conflict != null) {
+                result.completeExceptionally(conflict);
+                return true;
+              }
               if (!getSubscriptions().canAcknowledge(cursor)) {
                 return false;
               }
@@ -128,6 +145,10 @@ final class DurableRequests {
             });
     var _ = result.whenComplete((_, _) -> attempts.cancel(false));
     return result;
+  }
+
+  DurableSubscriptions.Caller getCaller() {
+    return caller;
   }
 
   CompletableFuture<DurableIdentity> findIdentity(String name) {

@@ -4,8 +4,11 @@ import io.meridel.core.node.Node;
 import io.meridel.protocol.Subscription;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attachment of a subscriber to the node. Its producer is either a reader of its own or a
@@ -28,6 +31,9 @@ final class Feed {
   /** Whether {@link #filters} never change. It is set before the feed is opened. */
   boolean fixedFilters;
 
+  /** Narrows the matches of {@link #filters}. It is set before the feed is opened. */
+  @Nullable Predicate<SubjectLevels> selector;
+
   /** Tells the feed's matcher that the filters have changed or the queue is closed. */
   volatile Runnable changeListener = () -> {};
 
@@ -41,6 +47,10 @@ final class Feed {
     this.durableName = durableName;
     this.filters = filters;
     this.withViews = withViews;
+  }
+
+  boolean selects(SubjectLevels subject) {
+    return selector == null || selector.test(subject);
   }
 
   /** Views change the order of events, and whole batches need no matching. */

@@ -16,6 +16,7 @@ import io.meridel.wire.client.ClientProtocol;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class NativeRequests {
   private final StripeWriter batchWriter;
   private final Map<Long, NativeSubscription> subscriptions = new HashMap<>();
 
+  private final Map<Long, ConsumerSession> consumers = new HashMap<>();
   private final Set<RetainedTransfer> transfers = new HashSet<>();
 
   /** The action that ends each request or membership. */
@@ -169,6 +172,13 @@ final class NativeRequests {
       case ClientFrame.RepeatRetained(ClientFrame.GetRetained request, List<Long> viewMembers) ->
           beginRequest(request.id(), () -> sendRetained(request, viewMembers));
       case ClientFrame.JoinGroup request -> beginRequest(request.id(), () -> joinGroup(request));
+      case ClientFrame.JoinConsumers join ->
+          beginRequest(join.request().id(), () -> joinConsumers(join));
+      case ClientFrame.ReadPartitions read -> beginRequest(read.id(), () -> readPartitions(read));
+      case ClientFrame.AcknowledgePartitions report ->
+          runForConsumer(report.membershipId(), consumer -> consumer.acknowledge(report));
+      case ClientFrame.RenewMembership(long id, long clientTime) ->
+          runForConsumer(id, consumer -> consumer.renew(clientTime));
       case ClientFrame.AwaitStable(long id, Frontier token) ->
           runQuery(
               id,
@@ -348,7 +358,7 @@ final class NativeRequests {
           case AFTER_CURSOR -> new Subscription.Start.After(checkToken(request.cursor()));
         };
     // Reserved first, so that a request over a limit creates no durable subscription.
-    NativeSubscription subscription = reserveSubscription(request, filters);
+    NativeSubscription subscription = reserveSubscription(request, filters, null);
     if (request.durableName().isEmpty()) {
       subscription.open(start, false);
       return;
@@ -388,6 +398,59 @@ final class NativeRequests {
             cause -> runIfPending(id, () -> failRequest(id, cause))));
   }
 
+  private void joinConsumers(ClientFrame.JoinConsumers join) {
+    long id = join.request().id();
+    SessionException.checkLimit(
+        "filters in a subscription",
+        join.request().filters().size(),
+        SessionConfig.MAX_FILTERS_PER_SUBSCRIPTION);
+    join.previous().forEach(previous -> checkToken(previous.skipped()));
+    ConsumerSession consumer =
+        new ConsumerSession(
+            loop,
+            join,
+            parseFilters(join.request().filters()),
+            reply -> runIfPending(id, () -> output.send(reply)),
+            cause -> runIfPending(id, () -> failRequest(id, cause)));
+    reserveRequest(id);
+    consumers.put(id, consumer);
+    cancellations.put(
+        id,
+        () -> {
+          consumers.remove(id);
+          consumer.readerIds.forEach(this::endRequest);
+          consumer.leave();
+        });
+    consumer.join(durables.getCaller());
+    enableMoveAdvice();
+  }
+
+  private void readPartitions(ClientFrame.ReadPartitions read) {
+    ConsumerSession consumer = consumers.get(read.membershipId());
+    if (consumer == null) {
+      throw new SessionException(
+          ErrorCode.NOT_FOUND, "membership " + read.membershipId() + " has ended");
+    }
+    reserveSubscription(
+            consumer.prepareRead(read),
+            consumer.filters,
+            consumer.createSelector(read.partitions()))
+        .open(new Subscription.Start.After(checkToken(read.cursor())), false);
+    consumer.readerIds.retainAll(subscriptions.keySet());
+    consumer.readerIds.add(read.id());
+  }
+
+  private void runForConsumer(long id, Consumer<ConsumerSession> action) {
+    ConsumerSession consumer = consumers.get(id);
+    try {
+      if (consumer != null) {
+        action.accept(consumer);
+      }
+    } catch (SessionException e) {
+      failRequest(id, e);
+    }
+  }
+
   /** Thread-safe. */
   private void runIfPending(long id, Runnable action) {
     executor.execute(
@@ -403,7 +466,9 @@ final class NativeRequests {
   }
 
   private NativeSubscription reserveSubscription(
-      ClientFrame.Subscribe request, List<SubjectFilter> filters) {
+      ClientFrame.Subscribe request,
+      List<SubjectFilter> filters,
+      @Nullable Predicate<SubjectLevels> selector) {
     SessionException.checkLimit(
         "subscriptions in a connection",
         subscriptions.size() + 1,
@@ -419,6 +484,7 @@ final class NativeRequests {
             request,
             Ids.mix(clientId, request.id()),
             filters,
+            selector,
             protocolVersion >= 2,
             cause -> failRequest(request.id(), cause));
     subscriptions.put(request.id(), subscription);

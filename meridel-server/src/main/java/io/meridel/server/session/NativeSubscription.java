@@ -10,6 +10,7 @@ import io.meridel.wire.client.ServerFrame;
 import io.meridel.wire.message.MessageBlockBuilder;
 import io.meridel.wire.message.MessageUsers;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one subscription's deliveries as native frames, within the client's credit. */
 final class NativeSubscription implements Subscriber.Sink {
@@ -38,6 +40,7 @@ final class NativeSubscription implements Subscriber.Sink {
   private final StripeWriter batchWriter;
   private final Consumer<SessionException> failureHandler;
   private final Subscriber subscriber;
+  private final @Nullable Predicate<SubjectLevels> selector;
 
   private final boolean acceptsGap;
   private final boolean reportsWaits;
@@ -58,6 +61,7 @@ final class NativeSubscription implements Subscriber.Sink {
       ClientFrame.Subscribe request,
       long subscriberId,
       List<SubjectFilter> filters,
+      @Nullable Predicate<SubjectLevels> selector,
       boolean reportsWaits,
       Consumer<SessionException> failureHandler) {
     this.id = request.id();
@@ -70,7 +74,9 @@ final class NativeSubscription implements Subscriber.Sink {
     this.batchWriter = batchWriter;
     this.failureHandler = failureHandler;
     this.creditBytes = Math.min(request.creditBytes(), MAX_CREDIT_BYTES);
-    boolean wholeBatches = filters.stream().anyMatch(SubjectFilter::matchesEverything);
+    this.selector = selector;
+    boolean wholeBatches =
+        selector == null && filters.stream().anyMatch(SubjectFilter::matchesEverything);
     this.subscriber =
         new Subscriber(
             services,
@@ -97,6 +103,11 @@ final class NativeSubscription implements Subscriber.Sink {
   @Override
   public boolean hasFixedFilters() {
     return true;
+  }
+
+  @Override
+  public @Nullable Predicate<SubjectLevels> getSelector() {
+    return selector;
   }
 
   @Override

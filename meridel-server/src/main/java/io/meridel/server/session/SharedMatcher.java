@@ -119,7 +119,7 @@ final class SharedMatcher {
   private final FilterTrie<Member> trie = new FilterTrie<>();
   private final SubjectLevels subject = new SubjectLevels();
   private final List<Member> subjectMembers = new ArrayList<>();
-  private final Consumer<Member> subjectMemberCollector = subjectMembers::add;
+  private final Consumer<Member> subjectMemberCollector = this::addIfSelected;
   private final AtomicLong processedCount = new AtomicLong();
 
   /** The members whose markers are still queued. A pause holds them up too. */
@@ -352,6 +352,12 @@ final class SharedMatcher {
       if (queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD) {
         decompressors.execute(matches.getCopyTask());
       }
+    }
+  }
+
+  private void addIfSelected(Member member) {
+    if (member.feed.selects(subject)) {
+      subjectMembers.add(member);
     }
   }
 

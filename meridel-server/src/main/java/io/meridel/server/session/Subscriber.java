@@ -9,10 +9,12 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.SubjectFilter;
+import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,11 @@ public final class Subscriber {
     /** Returns whether it never calls {@link #setFilters}. */
     default boolean hasFixedFilters() {
       return false;
+    }
+
+    /** Returns a thread-safe test that the subjects of its matches must also pass, or null. */
+    default @Nullable Predicate<SubjectLevels> getSelector() {
+      return null;
     }
 
     /** Returns an id that the subscription has at every server, or {@link Ids#NONE}. */
@@ -304,6 +311,7 @@ public final class Subscriber {
             filters,
             withViews);
     feed.fixedFilters = sink.hasFixedFilters();
+    feed.selector = sink.getSelector();
     long subscriberId = sink.getSubscriberId();
     // The history floor may be just behind the start.
     services.hub.openFeed(
@@ -404,8 +412,11 @@ public final class Subscriber {
   private void select(Delivery.WholeBatch batch) {
     List<Delivery.Message> messages = new ArrayList<>();
     BatchScanner scanner = new BatchScanner(batch);
+    Predicate<SubjectLevels> selector = sink.getSelector();
+    SubjectLevels subject = new SubjectLevels();
     while (scanner.advance()) {
-      if (scanner.matchesAny(filters)) {
+      if (scanner.matchesAny(filters)
+          && (selector == null || selector.test(scanner.readLevels(subject)))) {
         messages.add(scanner.copyMessage());
       }
     }

@@ -10,13 +10,14 @@ import io.meridel.protocol.stream.StreamTable;
 import io.meridel.services.admin.DurableSubscriptions.Attachment;
 import io.meridel.services.admin.DurableSubscriptions.Resumption;
 import io.meridel.services.durable.DurablePins;
+import io.meridel.services.durable.LogSpace;
 import io.meridel.services.durable.ReaderAttachment;
 import io.meridel.services.durable.SessionPins;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,20 @@ final class Attachments {
       return readCursor != null;
     }
 
+    boolean isStarting() {
+      return isFirst && !confirmed();
+    }
+
+    Attached withNumber(long number) {
+      return new Attached(
+          attachment,
+          new Resumption(resumption.identity(), number, resumption.skipped(), false),
+          isFirst,
+          hasOwnCursor,
+          acknowledgedCursor,
+          readCursor);
+    }
+
     Attached confirm(Frontier skipped, Frontier cursor) {
       return new Attached(
           attachment,
@@ -54,8 +69,9 @@ final class Attachments {
   private final Roster roster;
   private final StreamTable streams;
   private final DurablePins pins;
+  private final LogSpace space;
   private final CopyPlacement placement;
-  private final Map<String, Attached> attachmentsByName = new HashMap<>();
+  private final Map<String, Attached> attachmentsByName = new LinkedHashMap<>();
 
   /** See {@link ReaderAttachment#getBypassedCursor}. */
   private final Set<Attachment> bypassingAttachments = new HashSet<>();
@@ -65,6 +81,7 @@ final class Attachments {
     roster = parts.roster;
     streams = parts.streams;
     pins = parts.pins;
+    space = parts.space;
     placement = parts.placement;
   }
 
@@ -78,11 +95,14 @@ final class Attachments {
       return pins.openReader(name, cursor, journalOpener, new ReaderAttachment() {});
     }
     Attached attached = attachmentsByName.get(name);
+    boolean partitioned = isPartitioned(name);
     return pins.openReader(
         name,
         cursor,
         journalOpener,
         new ReaderAttachment() {
+          private boolean bypassed;
+
           @Override
           public boolean redirectClient(Frontier position) {
             return attached == null
@@ -92,9 +112,18 @@ final class Attachments {
 
           @Override
           public Frontier getBypassedCursor() {
-            return attached != null && bypassingAttachments.contains(attached.attachment())
-                ? Objects.requireNonNullElse(attached.readCursor(), Frontier.EMPTY)
-                : Frontier.EMPTY;
+            if (attached == null || !bypassingAttachments.contains(attached.attachment())) {
+              return Frontier.EMPTY;
+            }
+            if (!partitioned) {
+              return Objects.requireNonNullElse(attached.readCursor(), Frontier.EMPTY);
+            }
+            // A group's attachment outlasts the full log, and has a reader for each cursor.
+            bypassed |=
+                !space.hasFreeSpace()
+                    && !attached.attachment().hasOwnCursor()
+                    && !streams.covers(StreamState::getDelivered, cursor);
+            return bypassed ? cursor : Frontier.EMPTY;
           }
         });
   }
@@ -142,7 +171,9 @@ final class Attachments {
   void endCursorWait(String name) {
     Attached attached = attachmentsByName.get(name);
     Frontier cursor = attached == null ? null : attached.readCursor();
-    if (attached == null || cursor == null || streams.covers(StreamState::getDelivered, cursor)) {
+    if (attached == null
+        || cursor == null
+        || (!isPartitioned(name) && streams.covers(StreamState::getDelivered, cursor))) {
       return;
     }
     if (!attached.hasOwnCursor()) {
@@ -176,6 +207,15 @@ final class Attachments {
 
   @Nullable Attached findAttached(String name) {
     return attachmentsByName.get(name);
+  }
+
+  List<String> listNames() {
+    return List.copyOf(attachmentsByName.keySet());
+  }
+
+  private boolean isPartitioned(String name) {
+    DurableCopy copy = pins.findCopy(name);
+    return copy != null && copy.findPartitioning().isPresent();
   }
 
   void putAttached(String name, Attached attached) {

@@ -3,9 +3,10 @@ package io.meridel.services.admin;
 import static io.meridel.services.admin.DurableErrors.checkLimit;
 import static io.meridel.services.admin.DurableErrors.createCatchingUpError;
 import static io.meridel.services.admin.DurableErrors.createEarlierStartError;
+import static io.meridel.services.admin.DurableErrors.createMismatchError;
 import static io.meridel.services.admin.DurableErrors.createRecreatedError;
 import static io.meridel.services.admin.DurableErrors.createSkippedMessagesError;
-import static io.meridel.services.durable.DurablePins.formatPinName;
+import static io.meridel.services.admin.DurableErrors.createSupersededError;
 
 import io.meridel.protocol.Subscription;
 import io.meridel.protocol.runtime.Context;
@@ -20,12 +21,13 @@ import io.meridel.services.admin.DurableSubscriptions.Request;
 import io.meridel.services.admin.DurableSubscriptions.Resumption;
 import io.meridel.services.durable.DurablePins;
 import io.meridel.services.durable.DurableRanges;
+import io.meridel.services.durable.Epochs;
+import io.meridel.services.durable.LogSpace;
 import io.meridel.services.durable.SharedCopies;
 import io.meridel.services.durable.Tombstones;
 import io.meridel.wire.ControlRecord.CursorOrigin;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
-import io.meridel.wire.client.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class CopyAttacher {
   private final SyncQueue syncQueue;
   private final DurablePins pins;
   private final Peers peers;
+  private final LogSpace space;
   private final SharedCopies shared;
   private final Tombstones tombstones;
   private final DurableRanges ranges;
@@ -65,6 +68,7 @@ final class CopyAttacher {
     syncQueue = parts.syncQueue;
     pins = parts.pins;
     peers = parts.peers;
+    space = parts.space;
     shared = parts.shared;
     tombstones = parts.tombstones;
     ranges = parts.ranges;
@@ -78,12 +82,14 @@ final class CopyAttacher {
     this.creator = creator;
   }
 
-  Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
+  /** {@code onAccepted} runs unless this throws, and before any callback of the attachment. */
+  Resumption attach(
+      String name, Caller caller, Request request, Attachment attachment, Runnable onAccepted) {
     if (request.resumption() == null && checks.isCatchingUpAfterPause()) {
       throw createCatchingUpError(name);
     }
     List<DurableCopy> known = checks.listKnownCopies(name, caller, request.getIdentity());
-    boolean hasCursor = request.start() instanceof Subscription.Start.After;
+    boolean hasCursor = request.hasReadCursor();
     if (known.isEmpty() || !hasCursor) {
       checks.checkReady(name);
     }
@@ -91,13 +97,7 @@ final class CopyAttacher {
         known.stream().filter(copy -> copy.acceptsFilters(request.filters())).toList();
     if (matching.isEmpty() && !known.isEmpty()) {
       checks.checkReady(name);
-      throw AdminException.createConflict(
-          formatPinName(name)
-              + " has the filters "
-              + known.getFirst().filters()
-              + ", not "
-              + request.filters()
-              + ", and its cursor has passed messages that only other filters match; use another name, or delete it first");
+      throw createMismatchError(known.getFirst(), request.filters());
     }
     checkLimit(
         "characters in the filters of a durable subscription",
@@ -124,36 +124,68 @@ final class CopyAttacher {
     long minNumber = previous == null ? 0 : previous.resumption().attachmentNumber();
     Resumption resumption = request.resumption();
     long number =
-        resumption == null
-            ? Math.max(minNumber + 1, context.getWallMillis())
+        resumption == null || request.isPartitioned()
+            ? Epochs.generateAbove(minNumber, context)
             : resumption.attachmentNumber();
-    AdminException conflict =
-        new AdminException(
-            ErrorCode.CONFLICT, formatPinName(name) + " was attached by another subscriber");
     if (number < minNumber) {
-      throw conflict;
+      throw createSupersededError(name);
     }
-    attachments.endAttachment(name, conflict);
     Resumption next =
         new Resumption(copy.getIdentity(), number, request.selectSkipped(copy), false);
-    attachments.putAttached(
-        name,
-        new Attached(
-            attachment, next, request.isFirst(), hasCursor, request.getAcknowledgedCursor(), null));
-    Runnable confirm =
-        () -> syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
-    if (hasCursor
-        && !mayBeDeleted(name, request)
-        && ranges.covers(copy.getRange(), next.skipped())) {
-      confirm.run();
-    } else if (known.isEmpty() && !copy.isConfirmed()) {
+    // The members of a consumer group share one attachment, which stays confirmed.
+    if (!attachments.isAttached(name, attachment)) {
+      attachments.endAttachment(name, createSupersededError(name));
+      attachments.putAttached(
+          name,
+          new Attached(
+              attachment,
+              next,
+              request.isFirst(),
+              hasCursor,
+              request.getAcknowledgedCursor(),
+              null));
+    }
+    onAccepted.run();
+    Runnable exchangeCursors = () -> exchangeCursors(name, request, attachment);
+    if (known.isEmpty() && !copy.isConfirmed()) {
       deletionWaits.addCreationWait(
-          () -> !shared.listSameGeneration(copy).isEmpty(),
-          () -> exchange.fetchCursors(name, confirm));
+          () -> !shared.listSameGeneration(copy).isEmpty(), exchangeCursors);
+    } else if (request.isFirst() && !request.isPartitioned() && mayMissNewCopy(name)) {
+      deletionWaits.addCreationWait(() -> localCopies.isPublished(name), exchangeCursors);
     } else {
-      exchange.fetchCursors(name, confirm);
+      exchangeCursors.run();
     }
     return next;
+  }
+
+  /**
+   * Two servers that create their copies together do not know each other. Each therefore waits
+   * until the view has delivered its own record, and then at least one knows the other's.
+   */
+  private boolean mayMissNewCopy(String name) {
+    return !localCopies.isPublished(name)
+        && peers.listViewMembers().size() > 1
+        && peers.isReady()
+        && space.hasFreeSpace();
+  }
+
+  /** The exchange also ends older clients. It is repeated if it has raised this one's number. */
+  private void exchangeCursors(String name, Request request, Attachment attachment) {
+    if (!attachments.isAttached(name, attachment)) {
+      return;
+    }
+    long number = attachments.getResumption(name).attachmentNumber();
+    exchange.fetchCursors(
+        name,
+        () -> {
+          if (request.isPartitioned()
+              || (attachments.isAttached(name, attachment)
+                  && attachments.getResumption(name).attachmentNumber() == number)) {
+            syncQueue.runWhenDurable(() -> confirmAttachment(name, request, attachment));
+          } else {
+            exchangeCursors(name, request, attachment);
+          }
+        });
   }
 
   private void confirmAttachment(String name, Request request, Attachment attachment) {
@@ -166,6 +198,9 @@ final class CopyAttacher {
       return;
     }
     Optional<DurableCopy> earlier = localCopies.rewindCopy(copy);
+    if (!attachments.isAttached(name, attachment)) {
+      return;
+    }
     if (!copy.isConfirmed() && copy.equals(pins.findCopy(name))) {
       boolean afterGap = copy.origin() == CursorOrigin.UNCONFIRMED_GAP;
       localCopies.storeChange(
@@ -184,8 +219,7 @@ final class CopyAttacher {
       attachments.endAttachment(name, refusal);
       return;
     }
-    Frontier cursor =
-        request.start() instanceof Subscription.Start.After ? request.readCursor() : copy.cursor();
+    Frontier cursor = request.hasReadCursor() ? request.readCursor() : copy.cursor();
     attachments.markConfirmed(name, skipsMessages ? Frontier.EMPTY : skipped, cursor);
     pins.closeGap(name, coverage.computeProgress(copy));
     // An undelivered cursor may rely on opening frontiers that this server lacks.
@@ -208,7 +242,7 @@ final class CopyAttacher {
    * Returns null if the client accepts a gap between the cursor of {@code merged} and its start.
    */
   private @Nullable AdminException findLaterStartRefusal(DurableCopy merged, Request request) {
-    if (request.start() instanceof Subscription.Start.After) {
+    if (request.hasReadCursor()) {
       return createEarlierStartError(merged.name());
     }
     List<Long> holders = placement.listCompleteHolders(merged);

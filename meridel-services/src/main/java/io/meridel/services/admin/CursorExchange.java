@@ -9,6 +9,7 @@ import io.meridel.services.durable.DurablePins;
 import io.meridel.services.durable.SharedCopies;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.peer.SubscriptionFrame;
+import io.meridel.wire.peer.SubscriptionFrame.AttachedClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /**
@@ -42,6 +44,7 @@ final class CursorExchange {
   private final SharedCopies shared;
   private final Map<String, Round> activeByName = new LinkedHashMap<>();
   private final Map<String, Round> queuedByName = new HashMap<>();
+  private Function<String, AttachedClient> clientSource = _ -> AttachedClient.NONE;
   private long lastRoundId;
 
   CursorExchange(
@@ -51,6 +54,11 @@ final class CursorExchange {
     this.isInView = isInView;
     this.pins = pins;
     this.shared = shared;
+  }
+
+  /** {@code source} returns the client that the queries about a subscription name. */
+  void setClientSource(Function<String, AttachedClient> source) {
+    clientSource = source;
   }
 
   /** Runs {@code action} once one other server has stored the present cursor. */
@@ -110,7 +118,9 @@ final class CursorExchange {
       return false;
     }
     if (peer.isLive() && round.askedServers.add(server)) {
-      peer.send(new SubscriptionFrame.CursorQuery(round.id, local, false));
+      peer.send(
+          new SubscriptionFrame.CursorQuery(
+              round.id, local, false, clientSource.apply(local.name())));
     }
     // The links inside a site are always open, and others are opened on demand.
     return peer.isLive() || (!peer.isLocal() && isInView.test(server));

@@ -45,6 +45,7 @@ final class CursorQueries {
   private final LocalCopies localCopies;
   private final CopyTakeovers takeovers;
   private final DurableRecords records;
+  private final AttachmentArbiter arbiter;
   private long queriedAtMicros;
 
   CursorQueries(
@@ -52,7 +53,9 @@ final class CursorQueries {
       Attachments attachments,
       LocalCopies localCopies,
       CopyTakeovers takeovers,
-      DurableRecords records) {
+      DurableRecords records,
+      AttachmentArbiter arbiter) {
+    this.arbiter = arbiter;
     context = parts.context;
     journal = parts.journal;
     streams = parts.streams;
@@ -115,6 +118,10 @@ final class CursorQueries {
         follows
             && space.hasFreeSpace()
             && ranges.covers(Objects.requireNonNull(local).getRange(), queried.skipped());
+    boolean sharesClients = follows || (merges && !deleted);
+    if (sharesClients) {
+      arbiter.onRemoteClient(name, query.client());
+    }
     SubscriptionFrame.CursorAnswer answer =
         new SubscriptionFrame.CursorAnswer(
             query.queryId(),
@@ -128,7 +135,8 @@ final class CursorQueries {
                 && ranges.covers(queried.getRange(), local.skipped())
                 && coverage.isConfirmable(local),
             tombstones.findDeletion(name, queried.getIdentity()).stream().toList(),
-            limits.findLimit(queried).stream().toList());
+            limits.findLimit(queried).stream().toList(),
+            sharesClients ? arbiter.describeClient(name) : SubscriptionFrame.AttachedClient.NONE);
     if (follows) {
       localCopies.followCopy(queried);
     }
@@ -182,6 +190,7 @@ final class CursorQueries {
       return;
     }
     localCopies.markConfirmedByPeer(local.name());
+    arbiter.onRemoteClient(local.name(), answer.client());
     for (DurableRange range : answer.ranges()) {
       DurableCopy current = Objects.requireNonNull(pins.findCopy(local.name()));
       starts.addAnswer(current, range);

@@ -3,7 +3,10 @@ package io.meridel.services.admin;
 import static io.meridel.services.durable.DurablePins.formatPinName;
 
 import io.meridel.wire.ControlRecord.DurableCopy;
+import io.meridel.wire.Partitioning;
 import io.meridel.wire.client.ErrorCode;
+import java.util.List;
+import java.util.Optional;
 
 /** The refusals of requests about durable subscriptions. */
 final class DurableErrors {
@@ -38,6 +41,31 @@ final class DurableErrors {
         "this server is catching up, and cannot tell yet whether "
             + formatPinName(name)
             + " exists");
+  }
+
+  static AdminException createSupersededError(String name) {
+    return AdminException.createConflict(
+        formatPinName(name) + " was attached by another subscriber");
+  }
+
+  static AdminException createMismatchError(DurableCopy copy, List<String> requestedTerms) {
+    Optional<Partitioning> stored = copy.findPartitioning();
+    Optional<Partitioning> requested = Partitioning.findInTerms(requestedTerms);
+    String difference =
+        stored.equals(requested)
+            ? "the filters %s, not %s, and its cursor has passed messages that only other filters match"
+                .formatted(
+                    copy.listSubjectFilters(),
+                    requestedTerms.stream().filter(term -> !Partitioning.isTerm(term)).toList())
+            : "%s, and this subscriber asks for %s"
+                .formatted(
+                    stored.map(Partitioning::toString).orElse("no partitions"),
+                    requested.map(Partitioning::toString).orElse("no partitions"));
+    return AdminException.createConflict(
+        formatPinName(copy.name())
+            + " has "
+            + difference
+            + "; use another name, or delete it first");
   }
 
   static AdminException createDeletedError(String name) {

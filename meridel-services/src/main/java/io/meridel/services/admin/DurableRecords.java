@@ -43,9 +43,12 @@ final class DurableRecords {
   private final CopyPlacement placement;
   private final LocalCopies localCopies;
   private final CopyTakeovers takeovers;
+  private final ConsumerGroups groups;
   private Predicate<String> isOwnerRemovedInLog = _ -> false;
 
-  DurableRecords(DurableParts parts, LocalCopies localCopies, CopyTakeovers takeovers) {
+  DurableRecords(
+      DurableParts parts, LocalCopies localCopies, CopyTakeovers takeovers, ConsumerGroups groups) {
+    this.groups = groups;
     context = parts.context;
     roster = parts.roster;
     journal = parts.journal;
@@ -144,6 +147,7 @@ final class DurableRecords {
         limits.addUndelivered(limit);
         applyLimit(limit.name());
       }
+      case JournalRecord.PartitionCursorsStored stored -> groups.replayEvent(stored);
       case JournalRecord.SpillUnread unread -> pins.replaySpillUnread(unread);
       case JournalRecord.SpillChanged change -> pins.replaySpillChange(change);
       case JournalRecord.DurableTombstoneStored old ->
@@ -170,6 +174,7 @@ final class DurableRecords {
   /** Returns the events from which {@link #replay} restores this server's own state. */
   List<JournalRecord.Event> listEvents() {
     List<JournalRecord.Event> events = new ArrayList<>(pins.listEvents());
+    events.addAll(groups.listEvents());
     tombstones
         .listUndelivered()
         .forEach(deletion -> events.add(new JournalRecord.DurableDeletionStored(deletion)));

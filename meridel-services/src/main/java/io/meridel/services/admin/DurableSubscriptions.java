@@ -6,9 +6,9 @@ import static io.meridel.services.admin.DurableErrors.createRecreatedError;
 import static io.meridel.services.durable.DurablePins.formatPinName;
 
 import io.meridel.protocol.Subscription;
-import io.meridel.protocol.journal.Journal;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.query.FrontierQueries;
+import io.meridel.protocol.query.MessageRouter;
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.SyncQueue;
@@ -28,6 +28,7 @@ import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.DurableRange;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.Partitioning;
 import io.meridel.wire.client.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -99,6 +100,15 @@ public final class DurableSubscriptions {
       return resumption == null && !mayResume;
     }
 
+    boolean isPartitioned() {
+      return filters.stream().anyMatch(Partitioning::isTerm);
+    }
+
+    /** The start of a consumer group's member applies only to a creation. */
+    boolean hasReadCursor() {
+      return start instanceof Subscription.Start.After && !isPartitioned();
+    }
+
     Frontier getAcknowledgedCursor() {
       return resumption != null
               && resumption.acknowledged()
@@ -109,6 +119,9 @@ public final class DurableSubscriptions {
 
     /** A cursor of the app's own says that it needs no earlier message. */
     Frontier selectSkipped(DurableCopy copy) {
+      if (isPartitioned()) {
+        return copy.skipped();
+      }
       if (resumption != null) {
         return resumption.skipped();
       }
@@ -129,7 +142,13 @@ public final class DurableSubscriptions {
     }
 
     public Request {
-      filters = filters.contains("#") ? List.of("#") : List.copyOf(new TreeSet<>(filters));
+      boolean matchesEverything = filters.contains("#");
+      filters =
+          new TreeSet<>(filters)
+              .stream()
+                  .filter(
+                      term -> !matchesEverything || term.equals("#") || Partitioning.isTerm(term))
+                  .toList();
     }
   }
 
@@ -143,6 +162,11 @@ public final class DurableSubscriptions {
 
     /** A newer attachment, a deletion, the limit or a gap ended this one. */
     void onEnded(AdminException cause);
+
+    /** Returns whether a member of a consumer group reads after a cursor of the app's own. */
+    default boolean hasOwnCursor() {
+      return false;
+    }
   }
 
   /** One copy for the operator. {@code deleting}: its server has not confirmed its deletion. */
@@ -155,10 +179,16 @@ public final class DurableSubscriptions {
 
     boolean isInView(long server);
 
+    List<Long> listViewMembers();
+
     Links links();
+
+    MessageRouter router();
 
     FrontierQueries queries();
   }
+
+  public final ConsumerGroups groups;
 
   /** {@link Administration} passes these their records and frames. */
   final DurableRecords records;
@@ -166,7 +196,6 @@ public final class DurableSubscriptions {
   final CursorQueries queries;
   private final Context context;
   private final Roster roster;
-  private final Journal journal;
   private final StreamTable streams;
   private final SyncQueue syncQueue;
   private final DurablePins pins;
@@ -190,6 +219,7 @@ public final class DurableSubscriptions {
   private final RequestChecks checks;
   private final CopyCreator creator;
   private final CopyAttacher attacher;
+  private final AttachmentArbiter arbiter;
 
   public DurableSubscriptions(
       Context context,
@@ -204,7 +234,6 @@ public final class DurableSubscriptions {
         new DurableParts(context, roster, locator, syncQueue, pins, space, peers, pauseCatchUp);
     this.context = parts.context;
     this.roster = parts.roster;
-    this.journal = parts.journal;
     this.streams = parts.streams;
     this.syncQueue = parts.syncQueue;
     this.pins = parts.pins;
@@ -225,16 +254,18 @@ public final class DurableSubscriptions {
     localCopies = new LocalCopies(parts, attachments);
     limiter = new CopyLimiter(parts, attachments, localCopies);
     takeovers = new CopyTakeovers(parts, localCopies);
-    records = new DurableRecords(parts, localCopies, takeovers);
-    queries = new CursorQueries(parts, attachments, localCopies, takeovers, records);
     checks = new RequestChecks(parts, localCopies);
     creator = new CopyCreator(parts, attachments, localCopies, checks);
     attacher = new CopyAttacher(parts, attachments, localCopies, checks, creator);
+    arbiter = new AttachmentArbiter(parts, attachments);
+    groups = new ConsumerGroups(parts, attachments, localCopies, checks, attacher);
+    records = new DurableRecords(parts, localCopies, takeovers, groups);
+    queries = new CursorQueries(parts, attachments, localCopies, takeovers, records, arbiter);
   }
 
   /** Attaches to a subscription, which is created if no server is known to have it. */
   public Resumption attach(String name, Caller caller, Request request, Attachment attachment) {
-    return attacher.attach(name, caller, request, attachment);
+    return attacher.attach(name, caller, request, attachment, () -> {});
   }
 
   /**
@@ -258,6 +289,10 @@ public final class DurableSubscriptions {
     return attachments.openReader(name, cursor, journalOpener);
   }
 
+  public boolean isAttached(String name, Attachment attachment) {
+    return attachments.isAttached(name, attachment);
+  }
+
   public void detach(String name, Attachment attachment) {
     attachments.detach(name, attachment);
   }
@@ -275,6 +310,9 @@ public final class DurableSubscriptions {
     if (known.isEmpty()) {
       checks.checkReady(name);
       throw createNotFound(name);
+    }
+    if (known.getFirst().findPartitioning().isPresent()) {
+      throw DurableErrors.createMismatchError(known.getFirst(), List.of());
     }
     if (target == null && tombstones.isNameReused(known.getFirst())) {
       throw createRecreatedError(name);
@@ -315,12 +353,8 @@ public final class DurableSubscriptions {
               ErrorCode.UNAVAILABLE,
               "this server has not delivered the cursor of " + formatPinName(name));
     }
-    DurableCopy advanced = localCopies.extendCopy(copy, range);
-    RequestChecks.checkCursorSize(advanced.cursor());
-    if (localCopies.clearUnlogged(name) || !advanced.equals(copy)) {
-      journal.append(pins.putCopy(advanced));
-      replicator.markAdvanced(name);
-    }
+    RequestChecks.checkCursorSize(localCopies.extendCopy(copy, range).cursor());
+    localCopies.storeAcknowledgement(copy, range);
     exchange.storeCursor(name, () -> syncQueue.runWhenDurable(onDurable));
   }
 
@@ -465,6 +499,8 @@ public final class DurableSubscriptions {
     pins.tick(limiter::onLimitExceeded);
     queries.queryPinningCursors();
     localCopies.fetchStaleCursors();
+    arbiter.tick();
+    groups.tick();
     exchange.tick();
     deletionWaits.tick();
     coverage.checkGaps(localCopies::onCompletenessChanged);

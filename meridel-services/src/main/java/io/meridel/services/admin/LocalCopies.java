@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Stores, advances and removes this server's copies. */
@@ -65,6 +66,8 @@ final class LocalCopies {
   /** The copies of which a neighbour has said, since the start, that they are not deleted. */
   private final Set<String> confirmedNames = new HashSet<>();
 
+  private Consumer<String> removalListener = _ -> {};
+
   LocalCopies(DurableParts parts, Attachments attachments) {
     context = parts.context;
     journal = parts.journal;
@@ -80,6 +83,26 @@ final class LocalCopies {
     exchange = parts.exchange;
     coverage = parts.coverage;
     this.attachments = attachments;
+  }
+
+  /** {@code listener} gets the name of each removed copy, before its attachment ends. */
+  void setRemovalListener(Consumer<String> listener) {
+    removalListener = listener;
+  }
+
+  /** Returns whether this server has delivered the record of a copy of its own. */
+  boolean isPublished(String name) {
+    return shared.listUndeleted(name).stream()
+        .anyMatch(copy -> copy.server() == context.getSelfId());
+  }
+
+  /** Adds {@code range} to {@code copy}, which must cover what that has skipped. */
+  void storeAcknowledgement(DurableCopy copy, DurableRange range) {
+    DurableCopy advanced = extendCopy(copy, range);
+    if (unloggedNames.remove(copy.name()) || !advanced.equals(copy)) {
+      journal.append(pins.putCopy(advanced));
+      replicator.markAdvanced(copy.name());
+    }
   }
 
   boolean canAcknowledge(Frontier cursor) {
@@ -135,6 +158,7 @@ final class LocalCopies {
       shared.markDeleted(local.id());
     }
     pins.removeCopy(name);
+    removalListener.accept(name);
     unloggedNames.remove(name);
     replicator.markChanged(name);
     confirmedNames.remove(name);

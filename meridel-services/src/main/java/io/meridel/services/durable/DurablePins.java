@@ -113,11 +113,14 @@ public final class DurablePins implements HistoryPins {
   }
 
   /**
-   * Returns some of the copies that need the record at {@link #getLimitIndex}, and in a full log
-   * those with the largest backlog in the spill files.
+   * Returns some of the copies that need the record at {@link #getLimitIndex}, and in a log that is
+   * within a segment of full those with the largest backlog in the spill files.
    */
   public List<String> listLimitingNames() {
-    Stream<Member> spilled = space.isFull() ? store.streamLargestDurables() : Stream.empty();
+    // Sends are also refused while only the other copy's server has passed its limit.
+    boolean nearlyFull =
+        space.isFull() || space.getPinnableBytes() < context.getLog().getNominalSegmentBytes();
+    Stream<Member> spilled = nearlyFull ? store.streamLargestDurables() : Stream.empty();
     return Stream.concat(listLowestNames().stream(), spilled.map(member -> member.getCopy().name()))
         .distinct()
         .toList();

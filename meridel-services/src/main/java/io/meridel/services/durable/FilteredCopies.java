@@ -60,7 +60,7 @@ final class FilteredCopies {
     List<String> listFilters() {
       return Stream.concat(
               Stream.of(SpillEntry.LOSS_FILTER),
-              getCopy().filters().stream().map(FilteredCopies::stripPrefix))
+              getCopy().listSubjectFilters().stream().map(FilteredCopies::stripPrefix))
           .toList();
     }
   }

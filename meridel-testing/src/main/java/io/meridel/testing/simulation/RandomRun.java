@@ -35,7 +35,9 @@ public final class RandomRun {
     /** A {@link RandomUpgrade}, with the disk faults or the operations. */
     UPGRADE,
     /** See {@link OutboxWorkload}. */
-    OUTBOX
+    OUTBOX,
+    /** See {@link ConsumerWorkload}. */
+    CONSUMERS
   }
 
   private final long seed;
@@ -147,6 +149,8 @@ public final class RandomRun {
     }
     RandomFaults faults = new RandomFaults(simulation);
     RandomWorkload workload = new RandomWorkload(simulation, faults);
+    ConsumerWorkload consumers =
+        mix == Mix.CONSUMERS ? ConsumerWorkload.startRandom(simulation, faults) : null;
     workload.start();
     faults.start();
     if (mix == Mix.OVERLOAD) {
@@ -170,6 +174,9 @@ public final class RandomRun {
       operations.start();
       simulation.runFor(environment.drawBetween(4 * SECOND, 12 * SECOND));
       operations.stop();
+    } else if (consumers != null) {
+      simulation.runFor(environment.drawBetween(6 * SECOND, 14 * SECOND));
+      consumers.stopFaults();
     } else {
       simulation.runFor(environment.drawBetween(2 * SECOND, 6 * SECOND));
     }
@@ -195,6 +202,9 @@ public final class RandomRun {
     simulation.getCounters().add("convergence ms", simulation.converge() / MILLISECOND);
     if (retainedOracle != null) {
       retainedOracle.checkFinalStates();
+    }
+    if (consumers != null) {
+      consumers.finish();
     }
   }
 }

@@ -109,6 +109,11 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Upgrade, roll back and finalize, with the disk faults or the operations.")
   boolean upgrade;
 
+  @Option(
+      names = "--consumers",
+      description = "Add a consumer group whose members are killed, hang and move.")
+  boolean consumers;
+
   @Option(names = "--retained", description = "Publish retained messages, and check the state.")
   boolean retained;
 
@@ -130,16 +135,17 @@ public final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     if (Collections.frequency(
-            List.of(diskFaults, fullLogs, wipes, operations, overload, outbox, upgrade), true)
+            List.of(diskFaults, fullLogs, wipes, operations, overload, outbox, upgrade, consumers),
+            true)
         > 1) {
       throw new ParameterException(
           spec.commandLine(),
-          "Give at most one of --disk-faults, --wipes, --full-logs, --operations, --overload, --outbox and --upgrade.");
+          "Give at most one of --disk-faults, --wipes, --full-logs, --operations, --overload, --outbox, --upgrade and --consumers.");
     }
-    if (retained && (operations || upgrade || outbox)) {
+    if (retained && (operations || upgrade || outbox || consumers)) {
       throw new ParameterException(
           spec.commandLine(),
-          "--retained excludes --operations and --upgrade, which declare messages lost, and --outbox, which has its own retained messages.");
+          "--retained excludes --operations and --upgrade, which declare messages lost, and --outbox and --consumers, which choose their own subjects.");
     }
     if (seed != null && seeds == null) {
       return runOneSeed(seed);
@@ -158,6 +164,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private RandomRun.Mix selectMix() {
+    if (consumers) {
+      return RandomRun.Mix.CONSUMERS;
+    }
     if (upgrade) {
       return RandomRun.Mix.UPGRADE;
     }

@@ -42,6 +42,9 @@ final class DurableApp {
   private SimulatedServer server;
   private DurableSubscriptions.Resumption resumption;
 
+  /** It ends the app's earlier attachments, which is no error. */
+  private DurableSubscriptions.Attachment lastAttachment;
+
   DurableApp(Simulation simulation, SimulatedServer server, String name, String... filters) {
     this(simulation, server, name, List.of(filters));
     attach();
@@ -111,9 +114,12 @@ final class DurableApp {
 
           @Override
           public void onEnded(AdminException cause) {
-            error = cause;
+            if (equals(lastAttachment)) {
+              error = cause;
+            }
           }
         };
+    lastAttachment = attachment;
     try {
       resumption = getSubscriptions(server).attach(name, caller, request, attachment);
       error = null;

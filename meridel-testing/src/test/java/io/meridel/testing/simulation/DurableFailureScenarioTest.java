@@ -447,7 +447,8 @@ class DurableFailureScenarioTest {
             false,
             false,
             List.of(),
-            List.of()));
+            List.of(),
+            SubscriptionFrame.AttachedClient.NONE));
     scenario.runFor(SECOND);
 
     assertThat(app.attach()).as("%s", app.error).isNotNull();

@@ -286,10 +286,11 @@ class DurableStartScenarioTest {
             new Subscription.Start.After(cursor), List.of(DurableApp.SUBJECT), false));
     late.acknowledge(cursor);
     healSplit(heal);
+    assertThat(late.error).isNull();
 
     early.readAndAcknowledge(Integer.MAX_VALUE);
 
-    assertThat(late.error).isNull();
+    assertThat(late.error).hasMessageContaining("attached by another subscriber");
     assertThat(early.received).isEmpty();
   }
 

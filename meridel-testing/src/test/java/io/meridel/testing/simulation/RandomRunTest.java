@@ -41,6 +41,18 @@ class RandomRunTest {
   }
 
   @Test
+  void consumerSeedsPassAndCoverTheGroup() {
+    Counters totals = new Counters();
+    LongStream.rangeClosed(1, 6)
+        .parallel()
+        .mapToObj(seed -> runPassingSeed(seed, RandomRun.Mix.CONSUMERS))
+        .toList()
+        .forEach(totals::addAll);
+    assertThat(List.of("fault kill_consumer", "fault hang_consumer", "messages processed again"))
+        .allMatch(name -> totals.get(name) > 0);
+  }
+
+  @Test
   void outboxSeedsPassAndCoverTheRelay() {
     Counters totals = new Counters();
     LongStream.rangeClosed(1, 12)

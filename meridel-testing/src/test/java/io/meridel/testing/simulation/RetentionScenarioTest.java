@@ -296,7 +296,8 @@ class RetentionScenarioTest {
             false,
             false,
             List.of(),
-            List.of()));
+            List.of(),
+            SubscriptionFrame.AttachedClient.NONE));
 
     scenario.runFor(SECOND / 10);
     assertThat(getCursor(server)).isEqualTo(cursor);

@@ -3,6 +3,8 @@ package io.meridel.wire.client;
 import io.meridel.wire.Codec;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PartitionCursor;
+import io.meridel.wire.Partitioning;
 import io.meridel.wire.PreviousServers;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.SharedBuffer;
@@ -176,6 +178,55 @@ public sealed interface ClientFrame {
       Frontier skipped,
       boolean acknowledged)
       implements ClientFrame {}
+
+  /**
+   * Joins the consumer group {@code request.durableName}, which {@code request} creates if it does
+   * not exist. {@link ServerFrame.DurableAttached} and {@link ServerFrame.Subscribed} follow, and
+   * then assignments and revocations. Each assignment ends with the membership, and that with the
+   * connection. It needs {@link ClientProtocol#CONSUMER_GROUPS_VERSION}.
+   *
+   * @param previous empty at the first join. Otherwise it has the subscription that the client
+   *     means, and {@code request.acknowledgedCursor} is the cursor of its last join.
+   */
+  @Tag(100)
+  record JoinConsumers(Subscribe request, Partitioning partitioning, List<PreviousJoin> previous)
+      implements ClientFrame {}
+
+  /** Fields of the last {@link ServerFrame.DurableAttached}. */
+  record PreviousJoin(DurableIdentity identity, Frontier skipped) {}
+
+  /**
+   * Opens a subscription to the messages of {@code partitions} after {@code cursor}, which ends
+   * with the membership. Its whole batches also have messages of other partitions.
+   *
+   * @param ownCursor whether the app has given the cursor, so that no message of it may repeat
+   */
+  @Tag(101)
+  record ReadPartitions(
+      long id,
+      long membershipId,
+      List<Integer> partitions,
+      Frontier cursor,
+      boolean ownCursor,
+      long creditBytes)
+      implements ClientFrame {}
+
+  /**
+   * Acknowledges {@code cursors}, except those whose epoch is not the member's, and then ends its
+   * claim on {@code releasedPartitions}. {@link ServerFrame.PartitionsAcknowledged} follows, in the
+   * order of the requests.
+   */
+  @Tag(102)
+  record AcknowledgePartitions(
+      long membershipId, List<PartitionCursor> cursors, List<Integer> releasedPartitions)
+      implements ClientFrame {}
+
+  /**
+   * Renews a membership for {@link ClientProtocol#MEMBER_TIMEOUT_MILLIS}. {@link
+   * ServerFrame.MembershipRenewed} follows, with the same {@code clientTime}.
+   */
+  @Tag(103)
+  record RenewMembership(long membershipId, long clientTime) implements ClientFrame {}
 
   /**
    * Asks for the retained messages that match any of {@code filters}, or for all if that is empty.

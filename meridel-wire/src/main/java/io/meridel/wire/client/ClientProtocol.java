@@ -12,11 +12,16 @@ public final class ClientProtocol {
   public static final int VERSION = 3;
 
   /**
-   * The version in a {@link ServerFrame.Welcome}. Version 4 adds only {@link
-   * ClientFrame.DeclareEntryMarks}, so a client's hello keeps {@link #VERSION}, which servers of
-   * release 0.3.0 accept.
+   * The version in a {@link ServerFrame.Welcome}. Version 4 only adds requests, so a client's hello
+   * keeps {@link #VERSION}, which servers of release 0.3.0 accept.
    */
   public static final int SERVER_VERSION = 4;
+
+  /** The first {@link #SERVER_VERSION} with consumer groups. */
+  public static final int CONSUMER_GROUPS_VERSION = 4;
+
+  /** A server ends the membership of a consumer that has not renewed it for this long. */
+  public static final int MEMBER_TIMEOUT_MILLIS = 3_000;
 
   /**
    * The first {@link #SERVER_VERSION} that knows the users of messages, and finds cursors by time.

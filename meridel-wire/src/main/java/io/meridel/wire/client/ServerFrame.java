@@ -6,6 +6,7 @@ import io.meridel.wire.Codec;
 import io.meridel.wire.DurableIdentity;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.PartitionCursor;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
 import io.meridel.wire.SharedBuffer;
@@ -132,6 +133,25 @@ public sealed interface ServerFrame {
   record DurableAttached(
       long id, DurableIdentity identity, long attachmentNumber, long filtersHash, Frontier skipped)
       implements ServerFrame, Reply {}
+
+  /**
+   * The member owns some partitions from now on, and reads them after their cursor. They are {@code
+   * contested} if their previous assignment was.
+   */
+  @Tag(100)
+  record PartitionsAssigned(long id, PartitionCursor assignment) implements ServerFrame, Reply {}
+
+  /** Asks the member to stop reading {@code partitions}, and to release them. */
+  @Tag(101)
+  record PartitionsRevoked(long id, List<Integer> partitions) implements ServerFrame, Reply {}
+
+  /** The cursors of the oldest unanswered {@link ClientFrame.AcknowledgePartitions} are stored. */
+  @Tag(102)
+  record PartitionsAcknowledged(long id) implements ServerFrame, Reply {}
+
+  /** Answers {@link ClientFrame.RenewMembership}. */
+  @Tag(103)
+  record MembershipRenewed(long id, long clientTime) implements ServerFrame, Reply {}
 
   /** Answers {@link ClientFrame.FindDurable}. */
   @Tag(53)

@@ -1,10 +1,12 @@
 package io.meridel.wire.message;
 
+import io.meridel.wire.Partitioning;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,11 @@ public final class SubjectLevels {
 
   private long[] hashes = new long[offsets.length];
   private int count;
+
+  private final CRC32 checksum = new CRC32();
+
+  /** The level of the present subject that {@link #checksum} covers, or -1. */
+  private int checksumDepth = -1;
 
   /** Takes the levels of {@code filter}, among which a wildcard is one. */
   public SubjectLevels parse(SubjectFilter filter) {
@@ -70,6 +77,7 @@ public final class SubjectLevels {
       offsets[++depth] = ++position;
     }
     count = depth;
+    checksumDepth = -1;
     return this;
   }
 
@@ -80,6 +88,20 @@ public final class SubjectLevels {
   /** Returns a hash of the level at {@code depth} and of that depth. */
   public long getHash(int depth) {
     return hashes[depth];
+  }
+
+  /** Returns the subject's partition. Unlike {@link #getHash}, its function never changes. */
+  public int computePartition(Partitioning partitioning) {
+    int depth = partitioning.keyLevel() - 1;
+    if (depth >= count) {
+      return 0;
+    }
+    if (depth != checksumDepth) {
+      checksumDepth = depth;
+      checksum.reset();
+      checksum.update(bytes, offsets[depth], offsets[depth + 1] - 1 - offsets[depth]);
+    }
+    return Integer.remainderUnsigned((int) checksum.getValue(), partitioning.partitionCount());
   }
 
   public byte[] copyLevel(int depth) {

@@ -8,14 +8,30 @@ import java.util.List;
 /** A frame about the copies of a durable subscription. */
 public sealed interface SubscriptionFrame extends PeerFrame {
   /**
+   * The client that is attached to a server's copy.
+   *
+   * @param number is higher for a newer client, and 0 for none
+   * @param starting whether the client attaches for the first time, and does not read yet
+   */
+  record AttachedClient(long number, boolean starting) {
+    public static final AttachedClient NONE = new AttachedClient(0, false);
+  }
+
+  /**
    * Reports the sender's {@code copy}, and asks what the receiver knows of its subscription. A
    * receiver with a copy answers once it has stored the cursor.
    *
    * @param handsOver asks a receiver without a copy to create one, if it has all the messages
    */
   @Tag(58)
-  record CursorQuery(long queryId, ControlRecord.DurableCopy copy, boolean handsOver)
-      implements SubscriptionFrame {}
+  record CursorQuery(
+      long queryId, ControlRecord.DurableCopy copy, boolean handsOver, AttachedClient client)
+      implements SubscriptionFrame {
+    /** A query that leaves the receiver's client attached. */
+    public CursorQuery(long queryId, ControlRecord.DurableCopy copy, boolean handsOver) {
+      this(queryId, copy, handsOver, AttachedClient.NONE);
+    }
+  }
 
   /**
    * The copy {@code id} is {@code deleted}, or other copies have acknowledged {@code ranges}.
@@ -35,6 +51,7 @@ public sealed interface SubscriptionFrame extends PeerFrame {
       boolean stored,
       boolean complete,
       List<ControlRecord.DurableDeletion> deletions,
-      List<ControlRecord.DurableLimit> limits)
+      List<ControlRecord.DurableLimit> limits,
+      AttachedClient client)
       implements SubscriptionFrame {}
 }

@@ -1,0 +1,89 @@
+package io.meridel.cli.messaging;
+
+import io.meridel.client.ClientSubscription;
+import io.meridel.client.MeridelClient;
+import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.client.Token;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A subscription without partitions. */
+final class SubscriptionSource implements MessageSource {
+  private final EventPrinter printer;
+  private final Acknowledgement acknowledgement;
+
+  /** A callback can run before {@code subscribe} has returned. */
+  private final CompletableFuture<ClientSubscription> subscription = new CompletableFuture<>();
+
+  private @Nullable Token acknowledgedCursor;
+  private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
+
+  private SubscriptionSource(EventPrinter printer, Acknowledgement acknowledgement) {
+    this.printer = printer;
+    this.acknowledgement = acknowledgement;
+  }
+
+  static SubscriptionSource open(
+      MeridelClient client,
+      SubscriptionOptions options,
+      EventPrinter printer,
+      Acknowledgement acknowledgement) {
+    SubscriptionSource source = new SubscriptionSource(printer, acknowledgement);
+    if (acknowledgement == Acknowledgement.AFTER_COMMAND) {
+      printer.setMessageListener(message -> source.acknowledgeCursor(message.getCursor()));
+    }
+    source.subscription.complete(client.subscribe(options, printer));
+    return source;
+  }
+
+  @Override
+  public void acknowledgeFlushed() throws IOException {
+    Token cursor =
+        acknowledgement == Acknowledgement.AFTER_FLUSH
+            ? printer.flushAndGetCursor(subscription.join())
+            : null;
+    if (cursor != null) {
+      acknowledgeCursor(cursor);
+    }
+  }
+
+  @Override
+  public void acknowledgeCursor(Token cursor) {
+    ClientSubscription opened = subscription.join();
+    synchronized (this) {
+      if (!isAcknowledged(cursor) && !confirmation.isCompletedExceptionally()) {
+        confirmation = opened.acknowledge(cursor);
+        acknowledgedCursor = cursor;
+      }
+    }
+  }
+
+  @Override
+  public boolean awaitsCursors() {
+    Token printed = printer.getMessageCursor();
+    return printed != null && !isAcknowledged(printed);
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> getConfirmation() {
+    return confirmation;
+  }
+
+  @Override
+  public Optional<String> getWaitReason() {
+    return subscription.join().getWaitReason();
+  }
+
+  @Override
+  public void close() {
+    subscription.join().close();
+  }
+
+  private synchronized boolean isAcknowledged(Token cursor) {
+    return acknowledgedCursor != null
+        && acknowledgedCursor.clusterId() == cursor.clusterId()
+        && acknowledgedCursor.frontier().covers(cursor.frontier());
+  }
+}
