@@ -387,6 +387,9 @@ final class PublishPipeline extends RunSender<PendingRun> {
 
   @Override
   void reportTimeouts(long nowNanos) {
+    if (!hasPendingRuns()) {
+      return;
+    }
     long expiredStartNanos = nowNanos - options.publishTimeout.toNanos();
     if (openRun != null && openRun.getStartNanos() - expiredStartNanos <= 0) {
       sealOpenRun();

@@ -188,21 +188,24 @@ public final class ProducerState<T> {
       return null;
     }
 
-    for (Run<T> run : listUnfixedRuns()) {
+    Deque<Run<T>> unfixedRuns = listUnfixedRuns();
+    boolean hasPreviousServer = false;
+    for (Run<T> run : unfixedRuns) {
       if (run.firstToken == null) {
-
         queriedSequence = run.getLastSequence();
+        hasPreviousServer |=
+            run.unansweredContact != null && !run.unansweredContact.equals(contact);
       } else if (!isQueryPending()) {
         fixedSequence = run.getLastSequence();
       }
     }
-    return isQueryPending()
-        ? new ClientFrame.GetFrontier(
-            session,
-            List.of(),
-            describePreviousServers(
-                listUnfixedRuns().stream().filter(run -> run.firstSequence() <= queriedSequence)))
-        : null;
+    if (!isQueryPending()) {
+      return null;
+    }
+    return new ClientFrame.GetFrontier(
+        session,
+        List.of(),
+        hasPreviousServer ? describePreviousServers(unfixedRuns.stream()) : PreviousServers.NONE);
   }
 
   /** Joins the answer into the tokens of the runs that were enqueued before its query. */

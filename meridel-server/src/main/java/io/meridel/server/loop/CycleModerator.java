@@ -7,14 +7,21 @@ package io.meridel.server.loop;
  */
 final class CycleModerator {
   static final long MIN_INTERVAL_MICROS = 500;
-  private static final long MAX_INTERVAL_MICROS = 3000;
-  private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 350;
+  private static final long MAX_INTERVAL_MICROS = 6500;
+  private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 500;
 
   /** With longer intervals, one cycle's traffic would not fit the windows of the other threads. */
   private static final long MAX_TRAFFIC_INTERVAL_MICROS = 2000;
 
   /** Each microsecond of the interval stands for this many appended bytes a second. */
   private static final long BYTE_RATE_PER_INTERVAL_MICRO = 300_000;
+
+  /** The traffic of a cycle at the longest interval for traffic, which fits those windows. */
+  private static final long MAX_CYCLE_BYTES =
+      MAX_TRAFFIC_INTERVAL_MICROS
+          * MAX_TRAFFIC_INTERVAL_MICROS
+          * BYTE_RATE_PER_INTERVAL_MICRO
+          / 1_000_000;
 
   /** The mean wake-up latency on a host with an idle core is lower. */
   private static final long IDLE_WAKE_UP_LATENCY_MICROS = 200;
@@ -34,6 +41,7 @@ final class CycleModerator {
 
   private final long minIntervalMicros;
   private long loadIntervalMicros;
+  private long maxIntervalMicros = Long.MAX_VALUE;
   private long nextCycleMicros;
   private long sampledMicros;
   private long sampledBytes;
@@ -44,8 +52,8 @@ final class CycleModerator {
   }
 
   /**
-   * Each site's streams cause cycles of their own. Their batches already wait several times this
-   * long to be sealed, so longer intervals add little latency.
+   * Each site's streams cause cycles of their own. Their batches already wait six times this long
+   * to be sealed, so longer intervals add little latency.
    */
   static long computeMinIntervalMicros(int siteCount) {
     return Math.clamp(
@@ -77,10 +85,17 @@ final class CycleModerator {
           Math.max(
               computeContendedIntervalMicros(bytesPerSecond),
               Math.min(MAX_TRAFFIC_INTERVAL_MICROS, bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO));
+      maxIntervalMicros =
+          Math.max(
+              MAX_TRAFFIC_INTERVAL_MICROS,
+              MAX_CYCLE_BYTES * 1_000_000 / Math.max(1, bytesPerSecond));
       sampledMicros = nowMicros;
       sampledBytes = appendedBytes;
     }
-    long intervalMicros = Math.max(loadIntervalMicros, (long) (batchingFactor * minIntervalMicros));
+    long intervalMicros =
+        Math.min(
+            maxIntervalMicros,
+            Math.max(loadIntervalMicros, (long) (batchingFactor * minIntervalMicros)));
     nextCycleMicros =
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;

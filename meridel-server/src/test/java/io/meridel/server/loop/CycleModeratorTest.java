@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class CycleModeratorTest {
-  private final CycleModerator moderator = new CycleModerator(CycleModerator.MIN_INTERVAL_MICROS);
+  private CycleModerator moderator = new CycleModerator(CycleModerator.MIN_INTERVAL_MICROS);
   private long nowMicros;
   private long appendedBytes;
   private long wakeUpLatencyMicros = 100;
@@ -13,8 +13,17 @@ final class CycleModeratorTest {
   @Test
   void minimumIntervalGrowsWithTheSiteCount() {
     assertThat(CycleModerator.computeMinIntervalMicros(1)).isEqualTo(500);
-    assertThat(CycleModerator.computeMinIntervalMicros(4)).isEqualTo(1050);
-    assertThat(CycleModerator.computeMinIntervalMicros(14)).isEqualTo(3000);
+    assertThat(CycleModerator.computeMinIntervalMicros(4)).isEqualTo(1500);
+    assertThat(CycleModerator.computeMinIntervalMicros(14)).isEqualTo(6500);
+    assertThat(CycleModerator.computeMinIntervalMicros(40)).isEqualTo(6500);
+  }
+
+  @Test
+  void byteRateShortensTheIntervalOfManySites() {
+    moderator = new CycleModerator(CycleModerator.computeMinIntervalMicros(14));
+    assertThat(runCyclesForOneSecond(100)).isEqualTo(6500);
+    assertThat(runCyclesForOneSecond(400)).isEqualTo(3000);
+    assertThat(runCyclesForOneSecond(2000)).isEqualTo(2000);
   }
 
   @Test
