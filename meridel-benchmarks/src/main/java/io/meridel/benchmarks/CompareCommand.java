@@ -46,6 +46,7 @@ import picocli.CommandLine.Spec;
       ConsumersCommand.class,
       RetainedCommand.class,
       HttpCommand.class,
+      RoundTripCommand.class,
       CopiesCommand.class,
       CompressionCommand.class
     },
