@@ -124,6 +124,10 @@ final class RandomUpgrade {
         Environment.require(
             level == 1 || !upgrades || finalization != null,
             () -> server + " has level " + level + " without a finalization");
+        if (server.getNode().isCatchUpPending()) {
+          // A log that is still empty serves nobody, and may have lost its first record.
+          highestLevels.remove(server);
+        }
         Environment.require(
             highestLevels.merge(server, level, Math::max) == level || server.hasLostData(),
             () -> "the level of " + server + " has fallen to " + level);
