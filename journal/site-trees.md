@@ -32,6 +32,10 @@ A cell has the seconds from the heal to the last delivery, and the most copies o
 
 The wide area carried 1.02 to 1.07 times the payload for each site, before and after. `SiteTreeScenarioTest` has the case with sites of one server, and a parent that fails.
 
+**Under load.** `LoadedMerge` ran with a hot site of 8 servers, 13 sites of 3, pausing hosts that send three times the load, and logs that hold half of a split of 14 s. Its subscribers allow a merge in about 10 s.
+Without the tree the median backlog grew from 956 to 1,612 messages in 20 s. With it, it fell to 712. Each is one seed, and both were stopped there for lack of time, so **neither is shown to end.** Both waited mostly for grants.
+Requests to owners failed 1,431 and 603 times. Limiting penalties to 1 s made no difference.
+
 ## Wrong guesses
 
 | First version | Result | Change |
@@ -61,6 +65,7 @@ it takes 3.4 to 3.8 s in three seeds, where one host would send the bytes in 2.7
 ## Open
 
 - No run on machines has the tree.
-- The tree ignores the sizes of sites. A site of one server sends two whole copies of a stream in which it is a parent.
+- The tree ignores the sizes of sites. A site of one server sends two whole copies of a stream in which it is a parent. In a site of two, one server can own nearly all pieces, and then sends three, as in the third row.
+- When a parent or a holder stalls, the servers that wait blame the piece's owner, and suspend it for nothing.
 - A server that fetches alone gets a site's released ranges through the few servers to which it has links. site1-13 forwarded up to 55 MB/s. Links to the custodians would spread that, at the cost of up to 300 links for a server that is already slow.
 - Every server still asks the stream's site for holders, although only the roots use the answers.
