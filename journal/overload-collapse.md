@@ -57,6 +57,19 @@ In the run at 6e1c3744, 10 to 19 servers were ejected at any time of a long merg
 The samples cannot tell whether a lag of 1 s or the storage rate was the reason, so leaders now log it. The rate was compared with the fastest member's, which in a
 burst of ranges is several times the others'. It is now compared with the median's. That has a unit test, and has not run on machines.
 
+## Flapping and overload on 320 machines
+
+From the records of [that run](range-fetch-on-machines.md#320-machines). Both phases began with over a million messages of backlog.
+
+| Symptom | What the records show |
+|---|---|
+| 314 members 10 s after the overload | Membership was not the limit. A server joined within about 2 s of having the backlog. The late ones lacked 1 to 8 million messages, and most waited for their own grant for half of the time or more, on hosts that were often half idle. |
+| p99 of 1.4 s in the flapping | Twice, four sites of one view got some messages 1.4 to 1.9 s late, at a mean wait of 1 to 2 ms. Each time a cut had just removed sites. In the second case the merge fell to 6 MB/s at no congestion. |
+
+The likely cause of the second is `GrantHold`, which takes a cut for an election. It also stops the stream of a connected site that is timely, but not yet in the view.
+That is not confirmed. The same kind of schedule in the simulator, with 14 sites of 2 servers, 500 msg/s and no earlier backlog, had a p99 of 154 ms at the worst server and one view after 2.1 s.
+Runs with slow subscribers and an earlier backlog did not finish.
+
 ## Wrong guesses
 
 - The messages of three starved hosts were 20 to 60 s late, and we suspected that admission kept their clients there. Those servers admitted almost nothing
@@ -64,6 +77,7 @@ burst of ranges is several times the others'. It is now compared with the median
 
 ## Open
 
+- Flapping at the peak has not been shown to keep p99 under 1 s, nor an overload to end in one view within 5 s. Both need a run without earlier backlog.
 - Starved hosts still cause a view every few seconds.
 - A leader recomputes all rows when a member or group changes its state, which takes time in proportion to streams times groups.
 - A previous server that cannot answer still costs a round, and after 3 s a barrier at each server that takes its clients.

@@ -40,7 +40,7 @@ Failover in the simulation of 14 flapping sites, over six equal schedules: 50 of
 ## The window
 
 On a long lossy path answers took 2 to 3 s with an empty queue, since each waits for TCP to repair earlier segments. The window did not grow beyond such a latency.
-Its delays now scale with the round trip. After a longer route the pings show a queue for up to a minute, so `RouteDelayProbe` drains the link once and measures again.
+Its delays now scale with the round trip. After a longer route the pings show a queue for up to a minute, so a probe drained the link once and measured again, until `PathDelays` replaced it.
 
 | Rate over that of TCP, one run each on 3 busy cores | Timeouts only | Scaled delays | With the probe and the first window |
 |---|---|---|---|
@@ -54,47 +54,62 @@ Plain TCP itself took 39 to 55 s in the second row. The second column also has t
 The first version of the matrix changed a link at a fixed time, and one cell left 3% of its bytes for a 25 times slower phase. Half a second at the start then
 moved its result by 13 s. Links now change after a number of bytes, and that cell's slow phase has 30% of them.
 
+## Long paths
+
+At 3 s, `ss` showed about 30 backlog connections for each pair of servers. BBR gave each new one 100 to 200 kbit/s, and each had taken 256 KiB of ranges, for which delivery waited up to 55 s.
+The pool had doubled whenever all connections were busy, which on a full link they always are. Each row adds to those above it. The entries are single runs on 4 busy cores.
+
+| Change | Rate over that of TCP, and bytes over the payload |
+|---|---|
+| The pool grows only while `tcp_info` shows that a socket buffer limits its first connection | `3s-10M`: 1.04 and 1.26 became 0.99 and 1.16. `loss2-600ms-10M`: 0.76 became 0.86. |
+| `PathDelays` takes a steady increase in both directions for a longer route, in place of the probe. One sample from another link had reset the probe's result. | `delay-rises`: 0.60 became 0.91 |
+| The first answer is a control record of 75 bytes, so the next requests were 28 times their estimate, and the window then fell to 16 KiB. Sizes now need 16 messages. | `600ms-20M`: 0.74 became 0.89 |
+| The end of a request corrects the sizes, and an owner fetches no more than a demand can take. It had requested one more message of 1 MB in each round trip. | `large-messages-loss1-10M`: 1.26 became 1.09. `loss1-3s-2M`: 1.27 became 1.13. |
+
+We also opened the data connections together with the control connection, and removed that again: `Preconnect` already opens them at the first ping.
+
 ## The matrix
 
-Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. All cells of a column ran together on 32 cores. The first
-is from before the larger first window, and has the shrinking rule above. The second run was ended after 98 s, and an empty entry has no result from it.
+Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. The code has all four changes, and precedes the relay of ranges from site to site.
+The cells of 1 s and 3 s ran on 4 cores. The others ran on 32 cores with their data on tmpfs, those of 100 Mbit/s and more apart from the rest. A first run of those five was ended after 170 s, and its output lost.
+29 of the 34 cells passed each run, 4 passed one of two, and `80ms-1G` failed its only one.
 
-| Cell | Earlier code | Present code |
+| Cell | First run | Second run |
 |---|---|---|
-| `20ms-1M` | 0.89, 1.15 | 0.88, 1.15 |
-| `20ms-10M` | 0.96, 1.06 | |
-| `20ms-100M` | 0.94, 1.07 | |
-| `20ms-1G` | **0.74**, 1.12 | |
-| `80ms-1G` | 2.14, 1.08 | |
-| `200ms-50M` | 0.81, 1.07 | 0.86, 1.06 |
-| `600ms-1M` | **0.79**, 1.16 | 0.83, 1.15 |
-| `600ms-20M` | **0.74**, 1.06 | 0.86, 1.07 |
-| `1s-100M` | 1.69, 1.18 | |
-| `3s-1M` | 0.93, 1.19 | |
-| `3s-10M` | No result within the limit of 290 s | |
-| `loss2-20ms-10M` | 0.95, 1.08 | |
-| `loss2-80ms-1M` | 0.84, 1.18 | 0.91, 1.17 |
-| `loss1-80ms-100M` | 0.86, 1.07 | |
-| `loss0.1-80ms-1G` | 2.85, 1.26 | |
-| `loss2-600ms-10M` | **0.70**, 1.11 | |
-| `loss1-3s-2M` | No result within the limit of 290 s | |
-| `shallow-80ms-2M` | 0.90, 1.11 | 0.93, 1.11 |
-| `shallow-80ms-50M` | 0.89, 1.07 | |
-| `shallow-600ms-10M` | **0.67**, 1.08 | **0.76**, 1.23 |
-| `deep-40ms-2M` | 0.92, 1.11 | |
-| `deep-80ms-50M` | 0.95, 1.07 | |
-| `asymmetric-50M-2M` | 0.93, 1.05 | |
-| `asymmetric-600ms-20M-1M` | **0.73**, 1.08 | 0.87, 1.06 |
-| `asymmetric-1M-20M` | 0.89, 1.15 | |
-| `large-messages-1M` | **0.72**, **1.44** | 0.84, 1.19 |
-| `large-messages-loss1-10M` | 0.82, 1.15 | |
-| `rate-falls` | **0.73**, 1.15 | 0.91, 1.07 |
-| `rate-rises` | 0.97, 1.06 | |
-| `delay-rises` | **0.78**, 1.06 | |
-| `delay-rises-to-3s` | No result within the limit of 290 s | |
-| `delay-falls` | **0.75**, 1.07 | |
-| `loss-begins` | 0.87, 1.07 | |
-| `queue-shrinks` | 0.92, 1.06 | |
+| `20ms-1M` | 0.88, 1.15 | 0.88, 1.17 |
+| `20ms-10M` | 0.96, 1.06 | 0.94, 1.06 |
+| `20ms-100M` | 0.96, 1.06 |  |
+| `20ms-1G` | 0.82, 1.15 |  |
+| `80ms-1G` | 2.07, **1.36** |  |
+| `200ms-50M` | 0.88, 1.05 | 0.88, 1.05 |
+| `600ms-1M` | 0.81, 1.14 | 0.85, 1.14 |
+| `600ms-20M` | 0.87, 1.05 | 0.88, 1.06 |
+| `1s-100M` | 2.37, 1.05 |  |
+| `3s-1M` | 0.91, 1.09 |  |
+| `3s-10M` | 1.27, 1.13 |  |
+| `loss2-20ms-10M` | 0.90, 1.09 | 0.96, 1.08 |
+| `loss2-80ms-1M` | 0.84, 1.19 | 0.85, 1.20 |
+| `loss1-80ms-100M` | 0.88, 1.06 |  |
+| `loss0.1-80ms-1G` | 3.34, 1.08 |  |
+| `loss2-600ms-10M` | **0.74**, 1.13 | 0.80, 1.29 |
+| `loss1-3s-2M` | 1.02, 1.13 |  |
+| `shallow-80ms-2M` | 0.91, 1.10 | 0.92, 1.09 |
+| `shallow-80ms-50M` | 0.88, 1.18 | **0.76**, **1.36** |
+| `shallow-600ms-10M` | 0.81, 1.06 | 0.88, 1.06 |
+| `deep-40ms-2M` | 0.92, 1.11 | 0.92, 1.11 |
+| `deep-80ms-50M` | 0.95, 1.05 | 0.96, 1.05 |
+| `asymmetric-50M-2M` | 0.97, 1.05 | 0.95, 1.06 |
+| `asymmetric-600ms-20M-1M` | 0.88, 1.05 | 0.85, 1.05 |
+| `asymmetric-1M-20M` | 0.88, 1.15 | 0.87, 1.15 |
+| `large-messages-1M` | **0.52**, **1.97** | 0.93, 1.10 |
+| `large-messages-loss1-10M` | 0.87, 1.09 | **0.75**, 1.09 |
+| `rate-falls` | 0.87, 1.07 | 0.87, 1.07 |
+| `rate-rises` | 0.95, 1.06 | 0.99, 1.06 |
+| `delay-rises` | 0.88, 1.06 | 0.95, 1.06 |
+| `delay-rises-to-3s` | 0.85, 1.27 |  |
+| `delay-falls` | 0.86, 1.06 | 0.86, 1.11 |
+| `loss-begins` | 0.89, 1.07 | 0.81, 1.07 |
+| `queue-shrinks` | 0.92, 1.07 | 0.89, 1.07 |
 
 ## Live traffic
 
@@ -109,8 +124,9 @@ is from before the larger first window, and has the shrinking rule above. The se
 
 - Expired flows may take about 100 ms longer to replace, since the other connections of a peer now open only after the race. One run does not separate that from noise.
 - 1% loss at 30,000 msg/s was not run again.
-- `shallow-600ms-10M` and `20ms-1G` miss the rate. Three cells of 3 s have no result, and `delay-falls` none since it missed. A new connection took 20 to 35 s for its first 261 KB at 3 s.
-- Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. A run beside 70 starting JVMs had two view changes.
+- Five cells miss in some runs. In a failed run of `large-messages-1M`, the batches were recent enough for the live lane, and the receiving site's view split. The other four were not traced.
+- The owners of a site take equal shares, while BBR divides a link unequally among their connections. That may be why a long link was at times half idle with no queue.
+- Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. Three runs on overloaded cores had 1 to 4 view changes, and the last two 1.4 and 1.5 times the payload. In those two, the connections of the server that sent little were replaced twice. Idle cores were not tried again.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
   view changes after the other site's leader has died. The cause was not traced further.
 - A batch is the unit of transfer. A link that never stays up for one batch, 8 s for 1 MB at 1 Mbit/s, makes no progress.
