@@ -211,8 +211,7 @@ final class StreamTransfers {
   void onEnd(OpenRequest request, RangeFrame.End end) {
     long next = end.nextSequence();
     request.heardAt = context.getNow();
-    services.requests().recordEnd(request, end.byteCount());
-    meter.recordEnd(end.byteCount(), next - request.firstSequence);
+    request.inTransitBytes += end.byteCount();
     missCount += end.outcome() == RangeFrame.Outcome.MISSING ? 1 : 0;
     switch (end.outcome()) {
       case SENT -> {}
