@@ -6,6 +6,7 @@ import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRuns;
 import io.meridel.wire.ProducerTotals;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -13,7 +14,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a mark that the runs of the newest checkpoint lack is in memory.
  *
  * <p>A <b>claim</b> raises the marks for all batches of a {@link ProducerTotals} at the delivery of
- * the first. Nobody sees a mark that is ahead: any other access to a claimed entry, and any
- * checkpoint, first revokes the claim, which lowers its marks to those of the delivered batches.
+ * the first. Nobody sees a mark that is ahead: any other access to a claimed entry first revokes
+ * the claim, which lowers its marks to those of the delivered batches. A checkpoint lowers its own
+ * copies, on its thread.
  */
 final class MarkTable {
   private static final int HIGH = 0;
@@ -85,10 +89,44 @@ final class MarkTable {
     /** The stream sequence number of the first batch that is not delivered. */
     long nextSequence;
 
+    /** The value of {@code nextSequence} at the last checkpoint, or 0. */
+    long capturedSequence;
+
     Claim(long id, ProducerTotals totals) {
       this.id = id;
       this.totals = totals;
       this.nextSequence = totals.getFirstSequence();
+    }
+  }
+
+  /** The batches of a claim that precede the stream sequence number {@code endSequence}. */
+  private record DeliveredPrefix(ProducerTotals totals, long endSequence) {
+    /** Visits the runs in their order. */
+    void forEachRun(Consumer<ProducerRuns.Cursor> visitor) {
+      for (BatchHeader header : totals.getHeaders()) {
+        if (header.firstSequence() >= endSequence) {
+          return;
+        }
+        for (ProducerRuns.Cursor run = ProducerRuns.copyOf(header.runs()).createCursor();
+            run.advance(); ) {
+          visitor.accept(run);
+        }
+      }
+    }
+
+    /** Puts the mark that each producer of the claim has after this prefix. */
+    void putMarks(Map<ProducerId, Long> marks) {
+      long[] decoded = totals.getDecodedRuns();
+      for (int offset = 0; offset < decoded.length; offset += RUN_FIELD_COUNT) {
+        marks.put(
+            new ProducerId(decoded[offset + HIGH], decoded[offset + LOW]),
+            decoded[offset + FIRST_SEQUENCE] - 1);
+      }
+      forEachRun(
+          run ->
+              marks.put(
+                  new ProducerId(run.getProducerHigh(), run.getProducerLow()),
+                  run.getFirstSequence() + run.getCount() - 1));
     }
   }
 
@@ -162,17 +200,12 @@ final class MarkTable {
     removeClaim(claim);
     long[] totals = claim.totals.getDecodedRuns();
     resetMarks(totals, totals.length / RUN_FIELD_COUNT);
-    for (BatchHeader header : claim.totals.getHeaders()) {
-      if (header.firstSequence() >= claim.nextSequence) {
-        return;
-      }
-      for (ProducerRuns.Cursor run = ProducerRuns.copyOf(header.runs()).createCursor();
-          run.advance(); ) {
-        setMark(
-            findOrLoadEntry(run.getProducerHigh(), run.getProducerLow()),
-            run.getFirstSequence() + run.getCount() - 1);
-      }
-    }
+    new DeliveredPrefix(claim.totals, claim.nextSequence)
+        .forEachRun(
+            run ->
+                setMark(
+                    findOrLoadEntry(run.getProducerHigh(), run.getProducerLow()),
+                    run.getFirstSequence() + run.getCount() - 1));
   }
 
   /** Undoes the extension by the first {@code runCount} of the {@code decoded} runs. */
@@ -277,18 +310,56 @@ final class MarkTable {
     return dirtyCount + capturedCount;
   }
 
-  /** Copies the changed marks for a checkpoint, whose thread sorts and encodes them. */
+  /**
+   * Copies the changed marks for a checkpoint, whose thread sorts and encodes them. The entries of
+   * an open claim stay dirty, so a claim that has not advanced since the last checkpoint ends.
+   */
   RunTable<ProducerId, Long>.Capture capture() {
-    List.copyOf(claimsByStream.values()).forEach(this::revokeClaim);
-    int count = dirtyCount;
-    long[] changed = copyEntries(dirtyEntries, count);
+    List<DeliveredPrefix> prefixes = new ArrayList<>();
+    for (Claim claim : List.copyOf(claimsByStream.values())) {
+      if (claim.nextSequence == claim.capturedSequence) {
+        revokeClaim(claim);
+      } else {
+        claim.capturedSequence = claim.nextSequence;
+        prefixes.add(new DeliveredPrefix(claim.totals, claim.nextSequence));
+      }
+    }
+    long[] changed = copyEntries(dirtyEntries, dirtyCount);
     captures.add(changed);
-    capturedCount += count;
-    dirtyEntries.clear();
-    dirtyCount = 0;
-    return runs.capture(
-        () -> IntStream.range(0, count).mapToObj(index -> createEntry(changed, index)),
-        this::finishCapture);
+    capturedCount += dirtyCount;
+    cleanUnclaimedEntries();
+    return runs.capture(() -> listDeliveredMarks(changed, prefixes), this::finishCapture);
+  }
+
+  private void cleanUnclaimedEntries() {
+    long claimId = 0;
+    boolean open = false;
+    for (int index = dirtyEntries.nextSetBit(0);
+        index >= 0;
+        index = dirtyEntries.nextSetBit(index + 1)) {
+      if (entries[index * FIELD_COUNT + CLAIM_ID] != claimId) {
+        claimId = entries[index * FIELD_COUNT + CLAIM_ID];
+        open = claimsById.containsKey(claimId);
+      }
+      if (!open) {
+        dirtyEntries.clear(index);
+        dirtyCount--;
+      }
+    }
+  }
+
+  private static Stream<Map.Entry<ProducerId, Long>> listDeliveredMarks(
+      long[] copies, List<DeliveredPrefix> prefixes) {
+    Map<ProducerId, Long> claimedMarks = new HashMap<>();
+    prefixes.forEach(prefix -> prefix.putMarks(claimedMarks));
+    return IntStream.range(0, copies.length / FIELD_COUNT)
+        .mapToObj(
+            index -> {
+              int offset = index * FIELD_COUNT;
+              ProducerId id = new ProducerId(copies[offset + HIGH], copies[offset + LOW]);
+              return Map.entry(id, claimedMarks.getOrDefault(id, copies[offset + MARK]));
+            })
+        .filter(entry -> entry.getValue() > 0);
   }
 
   private void finishCapture() {
@@ -382,11 +453,5 @@ final class MarkTable {
 
   private static long mixBits(long value) {
     return (value * GOLDEN_RATIO) ^ Math.unsignedMultiplyHigh(value, GOLDEN_RATIO);
-  }
-
-  private static Map.Entry<ProducerId, Long> createEntry(long[] table, int index) {
-    int offset = index * FIELD_COUNT;
-    return Map.entry(
-        new ProducerId(table[offset + HIGH], table[offset + LOW]), table[offset + MARK]);
   }
 }

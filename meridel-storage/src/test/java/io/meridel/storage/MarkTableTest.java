@@ -60,8 +60,13 @@ final class MarkTableTest {
       }
       ProducerId probed = new ProducerId(fixture.random.nextInt(300), 0);
       assertThat(fixture.log.getProducerMark(probed)).isEqualTo(expected.getOrDefault(probed, 0L));
-      if (step % 50 == 0) {
-        fixture.log.writeCheckpoint(() -> new byte[1], _ -> {});
+      if (step % 50 < 2) {
+        List<ProducerMark> captured = listMarks(expected);
+        fixture.log.writeCheckpoint(
+            () -> new byte[1],
+            id ->
+                assertThat(fixture.log.readProducerMarks(id, null, 1_000))
+                    .containsExactlyInAnyOrderElementsOf(captured));
       }
       fixture.runFor(fixture.random.nextInt(200));
     }
@@ -69,10 +74,13 @@ final class MarkTableTest {
     fixture.writeCheckpoint(new byte[1]);
     fixture.restart();
     assertThat(fixture.log.readProducerMarks(fixture.log.listCheckpoints().getLast(), null, 1_000))
-        .containsExactlyInAnyOrderElementsOf(
-            expected.entrySet().stream()
-                .map(entry -> new ProducerMark(entry.getKey(), entry.getValue()))
-                .toList());
+        .containsExactlyInAnyOrderElementsOf(listMarks(expected));
+  }
+
+  private static List<ProducerMark> listMarks(Map<ProducerId, Long> marks) {
+    return marks.entrySet().stream()
+        .map(entry -> new ProducerMark(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   private static List<BatchHeader> createHeaders(

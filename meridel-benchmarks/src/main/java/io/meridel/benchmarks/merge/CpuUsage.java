@@ -26,8 +26,10 @@ record CpuUsage(double used, double kernel, double queued, Map<String, Cores> gr
 
   /** Formats the cores, with the busiest thread of each pool in parentheses. */
   String formatCores() {
+    Cores node = groups.get("node");
     return formatGroups(1, true)
-        + String.format(Locale.ROOT, "; kernel %.2f, queued %.2f", kernel, queued);
+        + String.format(Locale.ROOT, "; kernel %.2f, queued %.2f", kernel, queued)
+        + (node == null ? "" : String.format(Locale.ROOT, " (node %.2f)", node.queued));
   }
 
   String formatCoresPerMillion(double ratePerSecond) {
