@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -63,7 +64,7 @@ final class BatchMatches<T> {
   }
 
   /** Returns the task that copies the messages. Only its first run has an effect. */
-  Runnable getCopyTask() {
+  RunnableFuture<?> getCopyTask() {
     return copyTask;
   }
 

@@ -8,7 +8,6 @@ import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.SubjectFilter;
 import io.meridel.wire.message.SubjectLevels;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,9 +36,6 @@ import org.slf4j.LoggerFactory;
 final class SharedMatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMatcher.class);
   private static final int MAX_DELIVERIES_PER_DRAIN = 512;
-
-  /** Bounds the matches that are not distributed yet, with their batches. */
-  private static final long MAX_UNDISTRIBUTED_BYTES = 2 << 20;
 
   /** With less input, waking another thread costs more than it saves. */
   private static final long MIN_INPUT_BYTES_TO_OFFLOAD = 1 << 20;
@@ -100,7 +96,6 @@ final class SharedMatcher {
   }
 
   private final EventExecutor executor;
-  private final Executor decompressors;
   private final DeliveryQueue queue;
   private final SubjectSummaries summaries;
   private final long maxOutputBytes;
@@ -127,10 +122,8 @@ final class SharedMatcher {
 
   private final Set<DeliveryQueue> deferredQueues = new HashSet<>();
 
-  /** In the reader's order. It is empty between drains, and whenever a feed gets {@code cursor}. */
-  private final ArrayDeque<BatchMatches<Member>> undistributed = new ArrayDeque<>();
-
-  private long undistributedBytes;
+  /** Only a live matcher leaves any between drains. It is empty whenever a feed gets {@code cursor}. */
+  private final PendingMatches<Member> pending;
 
   /** The reader's cursor after the last scanned delivery. */
   private Frontier cursor;
@@ -160,13 +153,13 @@ final class SharedMatcher {
       Frontier cursor,
       BiConsumer<Feed, Frontier> evictionListener) {
     this.executor = executor;
-    this.decompressors = decompressors;
     this.queue =
         new DeliveryQueue(
             inputBytes,
             new Quota("history in a matcher", Long.MAX_VALUE),
             executor,
             this::drainQueue);
+    this.pending = new PendingMatches<>(decompressors, this::distribute, queue::scheduleDrain);
     this.summaries = summaries;
     this.maxOutputBytes = maxOutputBytes;
     this.progressBytes = progressBytes;
@@ -228,9 +221,7 @@ final class SharedMatcher {
     }
     behind = queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD;
     int count = 0;
-    for (;
-        count < MAX_DELIVERIES_PER_DRAIN && undistributedBytes < MAX_UNDISTRIBUTED_BYTES;
-        count++) {
+    for (; count < MAX_DELIVERIES_PER_DRAIN && (isLive() || !pending.isLarge()); count++) {
       // Polled first, so that a change which precedes this delivery is visible below.
       Delivery delivery = queue.poll();
       for (Member member = changedMembers.poll(); member != null; member = changedMembers.poll()) {
@@ -242,7 +233,12 @@ final class SharedMatcher {
       processDelivery(delivery);
       delivery.release();
     }
-    distributeMatches();
+    if (!isLive()) {
+      pending.distributeAll();
+    } else if (queue.peek() == null) {
+      pending.runUnstartedCopies();
+    }
+    pending.distributeCopied();
     if (count > 0 || isLive()) {
       reportProgress();
     }
@@ -290,7 +286,7 @@ final class SharedMatcher {
 
   private void processDelivery(Delivery delivery) {
     if (!(delivery instanceof Delivery.WholeBatch || delivery instanceof Delivery.Progress)) {
-      distributeMatches();
+      pending.distributeAll();
     }
     if (!(delivery instanceof Delivery.Opened || delivery instanceof Delivery.Failure)) {
       // Only the cursor of an event includes the records that have none.
@@ -305,7 +301,7 @@ final class SharedMatcher {
         try {
           scanBatch(batch);
         } catch (MalformedDataException e) {
-          distributeMatches();
+          pending.distributeAll();
           failUndecodable(batch.range(), e);
         }
       }
@@ -346,12 +342,7 @@ final class SharedMatcher {
     }
     cursor = Delivery.computeCursorAfter(range);
     if (matches != null) {
-      matches.retainBatch();
-      undistributed.add(matches);
-      undistributedBytes += matches.getByteCount();
-      if (queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD) {
-        decompressors.execute(matches.getCopyTask());
-      }
+      pending.add(matches, queue.getQueuedBytes() >= MIN_INPUT_BYTES_TO_OFFLOAD);
     }
   }
 
@@ -373,20 +364,12 @@ final class SharedMatcher {
     }
   }
 
-  private void distributeMatches() {
-    if (undistributed.size() > 1) {
-      // The other threads take the tasks from the first on.
-      undistributed.reversed().forEach(matches -> matches.getCopyTask().run());
+  private void distribute(BatchMatches<Member> matches) {
+    try {
+      matches.forEachSelection(this::sendSelection);
+    } catch (MalformedDataException e) {
+      failUndecodable(matches.getRange(), e);
     }
-    for (BatchMatches<Member> matches : undistributed) {
-      try {
-        matches.forEachSelection(this::sendSelection);
-      } catch (MalformedDataException e) {
-        failUndecodable(matches.getRange(), e);
-      }
-    }
-    undistributed.clear();
-    undistributedBytes = 0;
   }
 
   private void sendSelection(Member member, Delivery.Selection selection) {
@@ -425,7 +408,7 @@ final class SharedMatcher {
             member,
             new Delivery.Lost(
                 new Subscription.Lost(
-                    loss.range(), loss.position(), member.computeCursor(cursor))));
+                    loss.range(), loss.position(), member.computeCursor(cursor))), member.computeCursor(cursor));
       }
     }
   }
@@ -447,16 +430,16 @@ final class SharedMatcher {
           && scannedBytes - member.visitedBytes < progressBytes) {
         return;
       }
-      Frontier ownCursor = member.computeCursor(cursor);
+      Frontier ownCursor = member.computeCursor(pending.findDistributedCursor(cursor));
       if (!ownCursor.equals(member.feed.reportedCursor) && member.feed.queue.hasFreeSpace()) {
-        sendDelivery(member, new Delivery.Progress(ownCursor));
+        sendDelivery(member, new Delivery.Progress(ownCursor), ownCursor);
       }
       markVisited(member, nowNanos);
     }
   }
 
-  private void sendDelivery(Member member, Delivery delivery) {
-    recordOutput(member, member.computeCursor(cursor));
+  private void sendDelivery(Member member, Delivery delivery, Frontier ownCursor) {
+    recordOutput(member, ownCursor);
     member.feed.queue.add(delivery);
   }
 
