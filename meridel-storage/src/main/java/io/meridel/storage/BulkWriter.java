@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * backlog goes to the main segments.
  */
 final class BulkWriter {
-  private static final int MAX_WRITE_BYTES = 8 << 20;
+  /** A write ends in a later cycle of the node, so the writes in progress must cover several. */
+  private static final int MAX_WRITE_BYTES = 32 << 20;
 
-  /** A write starts beside another only with this part of the largest size. */
-  private static final int MIN_PARALLEL_WRITE_DIVISOR = 4;
+  /** Live commits wait for backlog that goes to the main segments. */
+  private static final int MAX_MAIN_WRITE_BYTES = 8 << 20;
+
+  /** A write starts beside another only with this many bytes, or a quarter of a segment. */
+  private static final int MIN_PARALLEL_WRITE_BYTES = 2 << 20;
 
   /** A new file grows in this many steps. One that takes all has the size for reuse. */
   private static final int GROWTH_STEP_COUNT = 32;
@@ -99,6 +103,11 @@ final class BulkWriter {
     return queuedBytes;
   }
 
+  /** Returns whether a write to a bulk segment is in progress, so space is not short. */
+  boolean isWritingSegments() {
+    return !writes.isEmpty() && writes.getLast().segment != null;
+  }
+
   /** Returns the space for what is not in the log yet. */
   long getReservedBytes() {
     return queuedBytes + slackBytes + extraCapacityBytes;
@@ -124,11 +133,11 @@ final class BulkWriter {
     while (!queue.isEmpty()
         && (writes.isEmpty()
             || (writes.size() < Disk.MAX_BACKLOG_WRITES
-                && unassignedBytes >= maxWriteBytes / MIN_PARALLEL_WRITE_DIVISOR))) {
+                && unassignedBytes >= Math.min(MIN_PARALLEL_WRITE_BYTES, maxWriteBytes / 4)))) {
       if (usesBulkSegments) {
         startBulkWrite(maxWriteBytes);
       } else {
-        Write write = takeBatches(maxWriteBytes);
+        Write write = takeBatches(Math.min(maxWriteBytes, MAX_MAIN_WRITE_BYTES));
         parts.disk().schedule(0, () -> finishWrite(write));
       }
     }

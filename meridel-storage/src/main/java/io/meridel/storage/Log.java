@@ -89,6 +89,12 @@ public interface Log extends BatchReads, StreamArchive {
   /** Lends the batch that contains {@code sequence} if it is among the last appended, else null. */
   @Nullable Batch findCachedBatch(long stream, long sequence);
 
+  /**
+   * Lends the cached batch that contains the start of {@code range}, with those that one write of
+   * backlog has put behind it and that begin in the range. Returns null if it was appended alone.
+   */
+  @Nullable Batches findCachedBacklog(StreamRange range);
+
   /** Reads a header synchronously. Returns null if the batch is freed or damaged. */
   @Nullable BatchHeader readHeader(BatchLocation location);
 

@@ -106,6 +106,21 @@ final class RecentBatches {
     return index.find(stream, sequence, entry -> entry.batches().get(entry.findIndex(sequence)));
   }
 
+  /** See {@link Log#findCachedBacklog}. */
+  @Nullable Batches findBacklog(StreamRange range) {
+    return index.find(
+        range.stream(),
+        range.firstSequence(),
+        entry ->
+            entry.batches().size() == 1
+                ? null
+                : entry
+                    .batches()
+                    .slice(
+                        entry.findIndex(range.firstSequence()),
+                        entry.findIndex(range.lastSequence()) + 1));
+  }
+
   @Nullable Batch findBatch(BatchLocation location) {
     return index.find(
         location.stream(),

@@ -223,6 +223,11 @@ public final class SegmentedLog implements Log {
   }
 
   @Override
+  public @Nullable Batches findCachedBacklog(StreamRange range) {
+    return recent.findBacklog(range);
+  }
+
+  @Override
   public @Nullable BatchHeader readHeader(BatchLocation location) {
     return reader.readHeader(location);
   }
@@ -293,7 +298,7 @@ public final class SegmentedLog implements Log {
             || tail.getRecordBytes() >= maxBytes
             || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
             // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
-            || ((tail.hasClosedSegment()
+            || (((tail.hasClosedSegment() && !bulkWriter.isWritingSegments())
                     || tables.computeUnwrittenMarkBytes() > getNominalSegmentBytes())
                 && getAppendableBytes() < budgetBytes / 4));
   }

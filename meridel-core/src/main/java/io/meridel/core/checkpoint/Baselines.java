@@ -176,7 +176,9 @@ public final class Baselines implements BaselineCoverage {
     if (requested
         || !checkpointWaiters.isEmpty()
         || log.isCheckpointDue()
-        || log.getAppendedPosition() - capturedPosition > budget.getMaxPendingBytes()) {
+        // While backlog is written, the log's own rule gives several checkpoints a second.
+        || (log.getAppendedPosition() - capturedPosition > budget.getMaxPendingBytes()
+            && log.getQueuedBacklogBytes() == 0)) {
       writeCheckpoint();
     }
   }

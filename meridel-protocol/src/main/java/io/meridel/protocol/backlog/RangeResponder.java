@@ -8,7 +8,6 @@ import io.meridel.protocol.runtime.SyncDelay;
 import io.meridel.protocol.runtime.Timing;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.storage.StreamRange;
-import io.meridel.wire.Batch;
 import io.meridel.wire.Batches;
 import io.meridel.wire.peer.RangeFrame;
 import io.meridel.wire.peer.RangeFrame.Outcome;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The answering side of the range fetch: holder, owner and forwarder. */
 final class RangeResponder {
-  /** With its other fields, an answer fits a buffer of 1 MiB. */
-  private static final int MAX_ANSWER_BYTES = 1000 << 10;
+  /** One answer covers a piece. Much of a receiver's work is for each answer. */
+  private static final int MAX_ANSWER_BYTES = 3000 << 10;
 
   private static final int MIN_READ_COUNT = 4;
   private static final int MAX_READ_COUNT = 16;
@@ -241,28 +240,34 @@ final class RangeResponder {
     StreamState stream = range.getStream();
     long next = range.getNextSequence();
     long last = Math.max(next, Math.min(range.getLastSequence(), stream.getReceived()));
+    StreamRange unread = new StreamRange(stream.getId(), next, last);
     readCount++;
     syncDelay.markBacklog();
-    context
-        .getLog()
-        .readBatches(
-            new StreamRange(stream.getId(), next, last),
-            computeAnswerBytes(range),
-            batches -> finishRead(range, batches));
+    Batches cached = context.getLog().findCachedBacklog(unread);
+    if (cached != null) {
+      finishRead(range, cached.limitBytes(computeAnswerBytes(range)));
+    } else {
+      context
+          .getLog()
+          .readBatches(
+              unread,
+              computeAnswerBytes(range),
+              batches -> finishRead(range, batches.isEmpty() ? null : new Batches(batches)));
+    }
   }
 
-  private void finishRead(ServedRange range, List<Batch> batches) {
+  private void finishRead(ServedRange range, @Nullable Batches batches) {
     readCount--;
     range.reading = false;
     range.advancedAt = context.getNow();
     if (range.closed) {
       return;
     }
-    if (batches.isEmpty()) {
+    if (batches == null) {
       directory.invalidate(range.getStream().getId(), range.getNextSequence());
       end(range, Outcome.MISSING);
     } else {
-      budget.recordSend(range.sendBatches(new Batches(batches), 0));
+      budget.recordSend(range.sendBatches(batches, 0));
       advance(range);
     }
   }

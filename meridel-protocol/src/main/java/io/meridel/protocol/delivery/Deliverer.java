@@ -30,12 +30,12 @@ public final class Deliverer {
   private static final int MAX_RUNS_PER_RECORD = 4096;
 
   /** Bounds the time until the node handles events again to a few milliseconds. */
-  private static final int MAX_RECORDS_PER_CYCLE = 4;
+  private static final int MAX_RECORDS_PER_CYCLE = 8;
 
   /**
    * The backlog that one cycle delivers, in runs. It takes about 2 ms, for which live work waits.
    */
-  private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 16_384;
+  private static final int MAX_BACKLOG_RUNS_PER_CYCLE = 32_768;
 
   /** The fixed cost of a batch, in runs. */
   private static final int RUNS_PER_BATCH = 16;

@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends journal records, and tracks the position after the appended and the durable ones. */
 public final class Journal {
-  private static final int CACHE_SIZE = 64;
+  private static final int MIN_CACHE_SIZE = 64;
+  private static final int MAX_CACHE_SIZE = 1024;
+
+  /** The decoded records cover a part of the log's cache, whose headers have the same runs. */
+  private static final int LOG_CACHE_BYTES_PER_RECORD = 1 << 20;
+
   private static final Codec<JournalPosition> POSITION_CODEC = Codec.derive(JournalPosition.class);
 
   private record CachedRecord(long index, JournalRecord record) {}
@@ -31,7 +36,7 @@ public final class Journal {
   private final SyncQueue syncQueue;
   private final StreamTable streams;
   private final RecentDuplicates recentDuplicates = new RecentDuplicates();
-  private final @Nullable CachedRecord[] cache = new CachedRecord[CACHE_SIZE];
+  private final @Nullable CachedRecord[] cache;
   private final NavigableMap<Long, JournalRecord.RolledBack> rollbacksByLastIndex = new TreeMap<>();
   private final ExposureTimes exposureTimes = new ExposureTimes();
   private final WireWriter writer = new WireWriter();
@@ -44,6 +49,8 @@ public final class Journal {
     this.context = context;
     this.syncQueue = syncQueue;
     this.streams = streams;
+    long recordCount = context.getLog().getBacklogCacheBytes() / LOG_CACHE_BYTES_PER_RECORD;
+    this.cache = new CachedRecord[Math.clamp(recordCount, MIN_CACHE_SIZE, MAX_CACHE_SIZE)];
   }
 
   /** Returns the position after the last appended record. */
@@ -140,7 +147,7 @@ public final class Journal {
     writer.clear();
     JournalRecord.CODEC.write(writer, record);
     context.getLog().appendJournal(writer.toByteArray());
-    cache[(int) (index % CACHE_SIZE)] = new CachedRecord(index, record);
+    cache[(int) (index % cache.length)] = new CachedRecord(index, record);
     advanceHead(index, event);
     JournalPosition position = head;
     Runnable expose =
@@ -171,7 +178,7 @@ public final class Journal {
   }
 
   private @Nullable JournalRecord findDecoded(long index) {
-    CachedRecord cached = cache[(int) (index % CACHE_SIZE)];
+    CachedRecord cached = cache[(int) (index % cache.length)];
     if (cached != null && cached.index() == index) {
       return cached.record();
     }

@@ -450,9 +450,15 @@ public final class Replicator {
 
     @Override
     public int offer(StreamState stream, Batches batches, boolean urgent) {
-      if (!urgent && !gate.hasWaiting(stream) && gate.admitAll(stream, batches)) {
-        appendBacklog(stream, batches);
-        return batches.size();
+      if (!urgent && !gate.hasWaiting(stream) && gate.isFarFromLimit(batches)) {
+        // The rest stays in the fetch's buffer. From the gate it would go to the main segments.
+        int count = gate.admitLeading(stream, batches);
+        if (count > 0) {
+          appendBacklog(stream, batches.slice(0, count));
+        }
+        if (count > 0 || !gate.isAwaitedForCustody(batches.getHeader(0))) {
+          return count;
+        }
       }
       ReserveGate.Arrival arrival = new ReserveGate.Arrival(batches.get(0), !urgent);
       if (urgent || gate.hasWaiting(stream) || !gate.isAdmissible(stream, arrival)) {

@@ -146,25 +146,40 @@ public final class ReserveGate {
   }
 
   /**
-   * Admits all of the backlog {@code batches} if the log is so far from its limit that no header
-   * could change the decision. Otherwise returns false, and each batch needs {@link #isAdmissible}.
+   * Returns whether the log is so far from its limit that no header of the backlog {@code batches}
+   * could change their admission. Otherwise each batch needs {@link #isAdmissible}.
    */
-  boolean admitAll(StreamState stream, Batches batches) {
-    if (!budget.canHoldAndPin(batches.sumBytes())
-        || backlogAdmission.isWaitingForSubscriber(stream)
-        || !backlogAdmission.hasSpace(
-            stream, batches.sumBytes(), batches.getHeader(0).sideStream())) {
-      return false;
+  boolean isFarFromLimit(Batches batches) {
+    return budget.canHoldAndPin(batches.sumBytes());
+  }
+
+  /** Returns whether a request for custody waits for the batch, which then counts as live. */
+  boolean isAwaitedForCustody(BatchHeader header) {
+    return custody.isAwaited(header.stream(), header.firstSequence());
+  }
+
+  /**
+   * Admits the first of {@code batches} that the {@link BacklogAdmission} allows, and counts them.
+   */
+  int admitLeading(StreamState stream, Batches batches) {
+    boolean sideStream = batches.getHeader(0).sideStream();
+    int count = backlogAdmission.isWaitingForSubscriber(stream) ? 0 : batches.size();
+    while (count > 0
+        && context.isEnabled(Rule.BACKLOG_YIELDS_SCARCE_ROOM)
+        && !backlogAdmission.hasSpace(stream, batches.slice(0, count).sumBytes(), sideStream)) {
+      count /= 2;
     }
-    backlogAdmission.recordAdmission(stream);
-    for (int index = 0; index < batches.size(); index++) {
+    if (count > 0) {
+      backlogAdmission.recordAdmission(stream);
+    }
+    for (int index = 0; index < count; index++) {
       if (batches.hasCustodian(index, context.getSelfId())) {
         custody.recordArrival(
             new StreamRange(
                 stream.getId(), batches.getFirstSequence(index), batches.getLastSequence(index)));
       }
     }
-    return true;
+    return count;
   }
 
   /** Notes a batch that is about to be appended. */
@@ -259,16 +274,13 @@ public final class ReserveGate {
         && context.isEnabled(Rule.RESERVE_TAKES_NO_CUSTODY);
   }
 
-  /** A batch that a request for custody waits for counts as live. */
   private boolean isBacklog(Arrival arrival) {
-    BatchHeader header = arrival.batch().header();
-    return arrival.backlog() && !custody.isAwaited(header.stream(), header.firstSequence());
+    return arrival.backlog() && !isAwaitedForCustody(arrival.batch().header());
   }
 
   /** A side stream is acknowledged while it is held, so its custodians cannot wait for delivery. */
   private boolean isHeldCustody(BatchHeader header) {
-    return header.sideStream()
-        && (isNamed(header) || custody.isAwaited(header.stream(), header.firstSequence()));
+    return header.sideStream() && (isNamed(header) || isAwaitedForCustody(header));
   }
 
   private boolean isNamed(BatchHeader header) {

@@ -14,13 +14,11 @@ import io.meridel.protocol.view.CurrentView;
 import io.meridel.storage.BatchLocation;
 import io.meridel.storage.Log;
 import io.meridel.wire.Batch;
-import io.meridel.wire.BatchHeader;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.client.LostRange;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +49,7 @@ final class JournalSubscription implements Subscription {
   private final Context context;
   private final Journal journal;
   private final StreamTable streams;
-  private final Roster roster;
+  private final ViewRecords viewRecords;
   private final CurrentView currentView;
   private final BatchSource batchSource;
   private final EventCache eventCache;
@@ -106,7 +104,7 @@ final class JournalSubscription implements Subscription {
     this.context = context;
     this.journal = journal;
     this.streams = streams;
-    this.roster = roster;
+    this.viewRecords = new ViewRecords(context, journal, streams, roster);
     this.currentView = currentView;
     this.batchSource = batchSource;
     this.eventCache = eventCache;
@@ -409,32 +407,13 @@ final class JournalSubscription implements Subscription {
             ? resumed
             : new ShownSet(streams, position.delivered(), Frontier.EMPTY, new HashMap<>());
     eventCursor = shown.getCursor();
-    List<Long> members = withViews && viewId != Ids.NONE ? findViewMembers(position) : null;
-    if (members != null) {
-      events.add(new ViewChange(false, viewId, roster.getSortedNames(members), true, eventCursor));
+    ViewChange view =
+        withViews && viewId != Ids.NONE
+            ? viewRecords.findInitialView(position, currentView, eventCursor)
+            : null;
+    if (view != null) {
+      events.add(view);
     }
-  }
-
-  /**
-   * A view's own record may be trimmed, so the next view's repeats its members. Returns null after
-   * damage.
-   */
-  private @Nullable List<Long> findViewMembers(JournalPosition position) {
-    if (currentView.getId() == position.viewId()) {
-      return currentView.getMembers();
-    }
-    JournalRecord record = journal.read(position.viewIndex());
-    if (record != null && record.event() instanceof JournalRecord.Installed own) {
-      return own.members();
-    }
-    record = journal.read(journal.getHead().viewIndex());
-    while (record != null && record.event() instanceof JournalRecord.Installed later) {
-      if (record.before().viewIndex() <= position.viewIndex()) {
-        return record.before().viewId() == position.viewId() ? later.previousMembers() : null;
-      }
-      record = journal.read(record.before().viewIndex());
-    }
-    return null;
   }
 
   /** Reads the record at {@code index}. Returns false if the subscription must wait. */
@@ -476,7 +455,10 @@ final class JournalSubscription implements Subscription {
     long shownViewId = withViews ? viewId : before.viewId();
     long nextViewId =
         withViews || before.flushingViewId() == Ids.NONE ? shownViewId : before.flushingViewId();
-    getBatches(record).forEach(batch -> show(shownSet, batch, shownViewId, nextViewId));
+    long exposureMillis = findExposureMillis();
+    for (DeliveredBatch batch : getBatches(record)) {
+      show(shownSet, batch, shownViewId, nextViewId, exposureMillis);
+    }
     if (shareable) {
       eventCache.addEntry(
           new EventCache.Entry(index, eventCursor, List.copyOf(events), shownSet.getCursor()));
@@ -508,83 +490,30 @@ final class JournalSubscription implements Subscription {
   }
 
   private void showCut(ShownSet shownSet, JournalRecord.Installed install) {
-    // A stream that was opened before the flush implies none of the batches after it.
-    Frontier cut = streams.expand(install.cut(), stream -> stream.getFirstJournalIndex() < index);
-    List<DeliveredBatch> postponed = new ArrayList<>();
-    for (long next = index; next < scanIndex; next++) {
-      JournalRecord record = readOrEnd(next);
-      if (record == null) {
-        return;
-      }
-      for (DeliveredBatch batch : getBatches(record)) {
-        if (batch.lastSequence() > cut.get(batch.stream()) && !shownSet.covers(batch)) {
-          if (context.isEnabled(Rule.CUT_COVERS_ANY_COPY)) {
-            shownSet.defer(batch);
-          }
-        } else {
-          postponed.add(batch);
-          showUnblocked(shownSet, postponed, install.viewId());
-        }
-      }
-    }
-    postponed.forEach(batch -> show(shownSet, batch, viewId, install.viewId()));
-    shownSet.clearDeferred();
-    Frontier cursor = shownSet.getCursor();
-    if (viewId != Ids.NONE) {
-      events.add(
-          new ViewChange(
-              true,
-              install.viewId(),
-              roster.getSortedNames(install.transitionalMembers()),
-              false,
-              cursor));
-    }
-    events.add(
-        new ViewChange(
-            false,
-            install.viewId(),
-            roster.getSortedNames(install.members()),
-            // The pruned expansion omits trimmed streams, which the cursor may still name.
-            !cut.covers(cursor) && !streams.implies(cut, cursor),
-            cursor));
-    viewId = install.viewId();
-    prefixIndex = Math.max(prefixIndex, scanIndex + 1);
-  }
-
-  /**
-   * Shows the batches of {@code queue}, which is in delivery order, as far as causality allows. A
-   * side stream depends on its producer's previous message and not on one copy of it, so the copy
-   * in the cut can come later in this server's order. The batch and its successors then wait.
-   */
-  private void showUnblocked(ShownSet shownSet, List<DeliveredBatch> queue, long nextViewId) {
-    int position = 0;
-    while (position < queue.size()) {
-      DeliveredBatch batch = queue.get(position);
-      if (!shownSet.covers(batch)
-          && (shownSet.followsDeferred(batch) || dependsOnAny(batch, queue.subList(0, position)))) {
-        shownSet.defer(batch);
-        position++;
-      } else {
-        show(shownSet, queue.remove(position), viewId, nextViewId);
-        position = 0;
-      }
+    long exposureMillis = findExposureMillis();
+    List<ViewChange> changes =
+        viewRecords.showCut(
+            shownSet,
+            new ViewRecords.Round(index, scanIndex, viewId, install),
+            this::readOrEnd,
+            batch -> show(shownSet, batch, viewId, install.viewId(), exposureMillis));
+    if (!ended) {
+      events.addAll(changes);
+      viewId = install.viewId();
+      prefixIndex = Math.max(prefixIndex, scanIndex + 1);
     }
   }
 
-  private boolean dependsOnAny(DeliveredBatch batch, List<DeliveredBatch> others) {
-    if (others.isEmpty()) {
-      return false;
-    }
-    BatchLocation location = context.getLog().findBatch(batch.stream(), batch.firstSequence());
-    BatchHeader header = location == null ? null : context.getLog().readHeader(location);
-    if (header == null) {
-      return true;
-    }
-    Frontier past = expand(header.getToken(batch.firstSequence()));
-    return others.stream().anyMatch(other -> past.get(other.stream()) >= other.firstSequence());
+  private long findExposureMillis() {
+    return journal.findExposureMillis(Math.max(index, roundEnd - 1));
   }
 
-  private void show(ShownSet shownSet, DeliveredBatch batch, long shownViewId, long nextViewId) {
+  private void show(
+      ShownSet shownSet,
+      DeliveredBatch batch,
+      long shownViewId,
+      long nextViewId,
+      long exposureMillis) {
     boolean hasControlRecords = !batch.controlRecords().isEmpty();
     long coveredSequence = hasControlRecords ? shownSet.getCoveredSequence(batch.stream()) : 0;
     for (ShownSet.Range range : shownSet.show(batch)) {
@@ -596,7 +525,7 @@ final class JournalSubscription implements Subscription {
               range.cursorBefore(),
               shownViewId,
               nextViewId,
-              journal.findExposureMillis(Math.max(index, roundEnd - 1))));
+              exposureMillis));
     }
     if (!hasControlRecords) {
       return;
@@ -609,11 +538,6 @@ final class JournalSubscription implements Subscription {
     for (LostRange lost : LostRanges.listRanges(batch, coveredSequence)) {
       events.add(new Lost(lost, LostRanges.getNoticePosition(batch), shownSet.getCursor()));
     }
-  }
-
-  private Frontier expand(Frontier closed) {
-    long start = journal.getFirstIndex();
-    return streams.expand(closed, stream -> stream.getFirstJournalIndex() < start);
   }
 
   private @Nullable JournalRecord readOrEnd(long recordIndex) {

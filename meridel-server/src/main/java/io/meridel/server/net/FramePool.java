@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FramePool {
   private static final int MIN_FRAME_BYTES = 64 << 10;
-  private static final int MAX_FRAME_BYTES = 2 << 20;
+  private static final int MAX_FRAME_BYTES = 4 << 20;
   private static final int SIZES_PER_DOUBLING = 4;
   private static final long IDLE_TIMEOUT_MILLIS = 2_000;
 

@@ -122,7 +122,9 @@ final class SharedMatcher {
 
   private final Set<DeliveryQueue> deferredQueues = new HashSet<>();
 
-  /** Only a live matcher leaves any between drains. It is empty whenever a feed gets {@code cursor}. */
+  /**
+   * Only a live matcher leaves any between drains. It is empty whenever a feed gets {@code cursor}.
+   */
   private final PendingMatches<Member> pending;
 
   /** The reader's cursor after the last scanned delivery. */
@@ -407,8 +409,8 @@ final class SharedMatcher {
         sendDelivery(
             member,
             new Delivery.Lost(
-                new Subscription.Lost(
-                    loss.range(), loss.position(), member.computeCursor(cursor))), member.computeCursor(cursor));
+                new Subscription.Lost(loss.range(), loss.position(), member.computeCursor(cursor))),
+            member.computeCursor(cursor));
       }
     }
   }
