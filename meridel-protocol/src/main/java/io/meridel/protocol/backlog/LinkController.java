@@ -22,7 +22,7 @@ final class LinkController {
   private static final double MIN_BYTES = 16 << 10;
   private static final double SMALL_WINDOW_BYTES = 2 * MIN_BYTES;
   private static final double INITIAL_BYTES = 128 << 10;
-  private static final double MAX_BYTES = 256 << 20;
+  private static final double MAX_BYTES = 1 << 30;
 
   /** Two pings inside a site, which is how long a change of the window takes to show as delay. */
   private static final long SITE_FEEDBACK_DELAY = 200 * MILLISECOND;
