@@ -189,21 +189,20 @@ final class CheckpointedIndex {
   }
 
   /**
-   * Reads the blocks that {@code summary} has added to {@code previous}, on any thread. The result
-   * caches them on the node's thread, since the newest entries are looked up most.
+   * Builds the blocks of {@code content}, which end the index of {@code summary}, on any thread.
+   * The result caches them on the node's thread, since the newest entries are looked up most.
    */
-  Runnable loadNewBlocks(SegmentSummary summary, @Nullable SegmentSummary previous) {
+  Runnable createNewBlocks(SegmentSummary summary, SegmentContent content) {
     IndexFiles.Directory directory = prefetches ? files.readDirectory(summary) : null;
     if (directory == null) {
       return () -> {};
     }
-    boolean extended = previous != null && previous.index().id() == summary.index().id();
-    long firstOffset = previous != null && extended ? previous.index().fileBytes() : 0;
+    List<SegmentContent> parts = IndexFiles.splitIntoBlocks(content);
+    int firstIndex = directory.blocks().size() - parts.size();
     Map<BlockKey, Block> blocks = new LinkedHashMap<>();
-    for (BlockReference child : directory.blocks()) {
-      if (child.offset() >= firstOffset) {
-        readBlock(summary, child).ifPresent(block -> blocks.put(getKey(summary, child), block));
-      }
+    for (int index = 0; index < parts.size(); index++) {
+      BlockReference child = directory.blocks().get(firstIndex + index);
+      blocks.put(getKey(summary, child), toBlock(parts.get(index), child.length(), false));
     }
     blocks.put(getDirectoryKey(summary), toBlock(directory, summary));
     return () -> blocks.forEach((key, block) -> selectCache(key).put(key, block));

@@ -210,7 +210,7 @@ final class Checkpointer {
             slice.journalStart(),
             slice.journalEnd(),
             index);
-    return new IndexResult(job, summary, rebuilt, parts.index().loadNewBlocks(summary, previous));
+    return new IndexResult(job, summary, rebuilt, parts.index().createNewBlocks(summary, content));
   }
 
   private void commit(Request request, long id, Result result) {

@@ -6,6 +6,7 @@ import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,23 +96,24 @@ record IndexFiles(BlockFiles blocks, long serverId) {
     return new Loaded(content, intact);
   }
 
-  /** Reads only the blocks of batch locations, unless one is damaged. */
-  List<BatchLocation> loadBatches(SegmentSummary summary) {
+  /** Like {@link #load}, but the result has journal records only if another block is damaged. */
+  Loaded loadBatches(SegmentSummary summary) {
     Directory directory = readDirectory(summary);
     if (directory == null) {
-      return load(summary).content().batches();
+      return load(summary);
     }
-    List<BatchLocation> batches = new ArrayList<>();
+    SegmentContent batches = SegmentContent.createEmpty();
     for (BlockReference block : directory.blocks()) {
       if (block.range().stream() != JOURNAL_STREAM) {
         SegmentContent content = readBlock(summary, block);
         if (content == null) {
-          return load(summary).content().batches();
+          return load(summary);
         }
-        batches.addAll(content.batches());
+        batches.batches().addAll(content.batches());
       }
     }
-    return batches;
+    batches.batches().sort(Comparator.comparingLong(BatchLocation::offset));
+    return new Loaded(batches, true);
   }
 
   /** Writes and syncs a new index file. */
@@ -177,7 +179,8 @@ record IndexFiles(BlockFiles blocks, long serverId) {
     return content;
   }
 
-  private static List<SegmentContent> splitIntoBlocks(SegmentContent content) {
+  /** Returns the blocks that {@link #extend} adds to the directory, in their order. */
+  static List<SegmentContent> splitIntoBlocks(SegmentContent content) {
     List<SegmentContent> parts = new ArrayList<>();
     Map<Long, SegmentContent> openParts = new HashMap<>();
     for (BatchLocation location : content.batches()) {

@@ -80,8 +80,14 @@ final class SegmentRewriter {
         .disk()
         .submit(
             Disk.Queue.CLEANING,
-            () -> sources.stream().map(parts.indexFiles()::load).toList(),
+            () -> sources.stream().map(source -> loadIndex(job, source)).toList(),
             indexes -> rewrite(job, sources, indexes));
+  }
+
+  /** A compaction drops the journal records, which can be far larger than the locations. */
+  private IndexFiles.Loaded loadIndex(Job job, SegmentSummary source) {
+    IndexFiles files = parts.indexFiles();
+    return job.keep() == null ? files.load(source) : files.loadBatches(source);
   }
 
   private void rewrite(Job job, List<SegmentSummary> sources, List<IndexFiles.Loaded> indexes) {

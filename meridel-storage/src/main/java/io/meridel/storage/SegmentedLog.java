@@ -10,7 +10,6 @@ import io.meridel.wire.ProducerTotals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Arrays that are passed in or returned are shared, and nobody may modify them.
  */
 public final class SegmentedLog implements Log {
-  private static final long MAX_REPLAY_BYTES = 256 << 20;
-  private static final long MAX_UNINDEXED_BYTES = 8 << 20;
-  private static final int MIN_FREE_SEGMENTS_FOR_BULK = 4;
   private static final int PREFETCHED_MESSAGE_COUNT = 4096;
 
   private final LogConfig config;
@@ -53,9 +49,8 @@ public final class SegmentedLog implements Log {
   private final SpillFiles spillFiles;
   private final SpillFiles baselineFiles;
   private final SpillFiles retainedFiles;
+  private final LogSpace space;
   private Runnable durableListener = () -> {};
-  private long budgetBytes;
-  private long foreignBytes;
   private boolean checkpointRequested;
 
   /**
@@ -68,7 +63,6 @@ public final class SegmentedLog implements Log {
   public SegmentedLog(LogConfig config, Disk disk, RandomGenerator random) {
     this.config = config;
     this.disk = disk;
-    budgetBytes = config.budgetBytes();
     BackgroundTasks tasks = new BackgroundTasks(disk, this::onDiskFull);
     Manifest.Owner newOwner =
         new Manifest.Owner(config.clusterId(), config.serverName(), Ids.generate(random));
@@ -106,11 +100,21 @@ public final class SegmentedLog implements Log {
     spillFiles = new SpillFiles(SpillFiles.SPILL_SUFFIX, disk, blocks, tasks);
     baselineFiles = new SpillFiles(SpillFiles.BASELINE_SUFFIX, disk, blocks, tasks);
     retainedFiles = new SpillFiles(SpillFiles.RETAINED_SUFFIX, disk, blocks, tasks);
+    space =
+        new LogSpace(
+            config,
+            parts,
+            allocator,
+            bulkWriter,
+            mergeSpace,
+            tables,
+            checkpointer,
+            List.of(spillFiles, baselineFiles, retainedFiles));
   }
 
   @Override
   public void recover(Replay replay, Listener listener) {
-    deleteGarbage();
+    space.deleteGarbage();
     InheritedFiles.syncAll(parts);
     if (parts.manifests().get().replayStart().segment() == 0) {
       allocator.createFirstSegment();
@@ -290,17 +294,7 @@ public final class SegmentedLog implements Log {
 
   @Override
   public boolean isCheckpointDue() {
-    long maxBytes = Math.clamp(budgetBytes / 16, allocator.getSegmentBytes(), MAX_REPLAY_BYTES);
-    return checkpointer.isIdle()
-        && (checkpointRequested
-            || Math.max(tail.getRecordCount(), tables.countDirtyEntries())
-                >= config.checkpointRecordCount()
-            || tail.getRecordBytes() >= maxBytes
-            || tail.getIndexBytes() >= MAX_UNINDEXED_BYTES
-            // Only a checkpoint frees the sealed segments, and the reserve for unwritten marks.
-            || (((tail.hasClosedSegment() && !bulkWriter.isWritingSegments())
-                    || tables.computeUnwrittenMarkBytes() > getNominalSegmentBytes())
-                && getAppendableBytes() < budgetBytes / 4));
+    return checkpointer.isIdle() && (checkpointRequested || space.needsCheckpoint());
   }
 
   @Override
@@ -317,37 +311,27 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long getBudgetBytes() {
-    return budgetBytes;
+    return space.getBudgetBytes();
   }
 
   @Override
   public boolean isDiskFull() {
-    return allocator.isDiskFull() || parts.tasks().isBlocked();
+    return space.isDiskFull();
   }
 
   @Override
   public long getAppendableBytes() {
-    OpenSegment active = tail.getActive();
-    long appendable = getBudgetedAppendableBytes();
-    if (allocator.isDiskFull()) {
-      long allocated = active.getRemainingBytes() + allocator.sumSpareBytes(true);
-      appendable = Math.min(appendable, active.isReady() ? allocated : 0);
-    }
-    return Math.max(0, appendable);
+    return space.computeAppendableBytes();
   }
 
   @Override
   public long getBudgetedAppendableBytes() {
-    return computeUnreservedBytes() + tail.getActive().getRemainingBytes();
+    return space.computeBudgetedAppendableBytes();
   }
 
   @Override
   public long getMetadataBytes() {
-    return foreignBytes
-        + spillFiles.getTotalBytes()
-        + baselineFiles.getTotalBytes()
-        + retainedFiles.getTotalBytes()
-        + parts.manifests().getTotals().metadataBytes();
+    return space.sumUnlistedBytes() + parts.manifests().getTotals().metadataBytes();
   }
 
   @Override
@@ -391,12 +375,14 @@ public final class SegmentedLog implements Log {
 
   @Override
   public long getNominalSegmentBytes() {
-    return config.computeNominalSegmentBytes(budgetBytes);
+    return space.computeNominalSegmentBytes();
   }
 
   @Override
   public long getCopyableBytes() {
-    return computeUnreservedBytes() + allocator.getSegmentBytes() - allocator.sumIdleFreeBytes();
+    return space.computeUnreservedBytes()
+        + allocator.getSegmentBytes()
+        - allocator.sumIdleFreeBytes();
   }
 
   @Override
@@ -410,7 +396,7 @@ public final class SegmentedLog implements Log {
     if (newBudgetBytes < 1) {
       throw new IllegalArgumentException("budgetBytes " + newBudgetBytes + " must be positive");
     }
-    budgetBytes = newBudgetBytes;
+    space.setBudgetBytes(newBudgetBytes);
     allocator.setBudgetBytes(newBudgetBytes);
     // A segment can be freed only after it is sealed. A large spare must not count as free space.
     while (tail.getActive().capacity > 2L * allocator.getSegmentBytes()) {
@@ -469,7 +455,10 @@ public final class SegmentedLog implements Log {
     SegmentSummary summary = parts.getCheckpointedSummary(segment);
     disk.submit(
         Disk.Queue.READ,
-        () -> summary == null ? List.of() : parts.indexFiles().loadBatches(summary),
+        () ->
+            summary == null
+                ? List.of()
+                : parts.indexFiles().loadBatches(summary).content().batches(),
         (List<BatchLocation> locations) -> {
           // A compaction deletes the files that the read may have needed.
           if (Objects.equals(summary, parts.getCheckpointedSummary(segment))) {
@@ -563,56 +552,12 @@ public final class SegmentedLog implements Log {
     bulkWriter.releaseBatches();
   }
 
-  /** Keeps back one segment, because files grow a segment at a time and compaction copies one. */
-  private long computeUnreservedBytes() {
-    return budgetBytes
-        - foreignBytes
-        - spillFiles.getTotalBytes()
-        - baselineFiles.getTotalBytes()
-        - retainedFiles.getTotalBytes()
-        - parts.manifests().getTotals().checkpointedBytes()
-        - mergeSpace.getReservedBytes()
-        - tail.computeReservedBytes()
-        - bulkWriter.getReservedBytes()
-        - tables.computeUnwrittenMarkBytes()
-        - checkpointer.computeGrowthBytes()
-        - allocator.sumSpareBytes(false)
-        - allocator.getDeletingBytes()
-        - allocator.getSegmentBytes();
-  }
-
   private boolean hasBulkSpace(long extraBytes) {
-    return !isDiskFull()
-        && getBudgetedAppendableBytes() - extraBytes
-            >= MIN_FREE_SEGMENTS_FOR_BULK * getNominalSegmentBytes();
+    return space.hasBulkSpace(extraBytes);
   }
 
   private void limitFreeFiles() {
-    allocator.limitFreeFiles(computeUnreservedBytes());
-  }
-
-  /** Deletes what an interrupted job left, and counts the files that are not the log's. */
-  private void deleteGarbage() {
-    Manifest manifest = parts.manifests().get();
-    Map<String, Long> files = disk.listFiles();
-    files.keySet().removeAll(parts.manifests().listFiles().keySet());
-    files.remove(FileNames.MANIFEST);
-    files
-        .keySet()
-        .removeIf(
-            name ->
-                spillFiles.isSpillFile(name)
-                    || baselineFiles.isSpillFile(name)
-                    || retainedFiles.isSpillFile(name));
-    long firstReplayed = Math.max(1, manifest.replayStart().segment());
-    files.forEach(
-        (name, size) -> {
-          if (!FileNames.isLogFile(name)) {
-            foreignBytes += size;
-          } else if (FileNames.parseAppendedSegment(name) < firstReplayed) {
-            disk.delete(name);
-          }
-        });
+    allocator.limitFreeFiles(space.computeUnreservedBytes());
   }
 
   private void onDurable() {
