@@ -205,7 +205,9 @@ public final class Backlog {
   }
 
   private void onAnswer(Peer sender, RangeFrame.Answer answer) {
-    if (!sender.isLocal() && !selector.isUrgent(streams.get(answer.getStream()), sender)) {
+    if (!sender.isLocal()
+        && (responder.forwardsBacklog(sender, answer.requestId())
+            || !selector.isUrgent(streams.get(answer.getStream()), sender))) {
       meter.onAnswer(sender, answer);
     }
     if (!responder.onUpstreamAnswer(sender, answer)) {

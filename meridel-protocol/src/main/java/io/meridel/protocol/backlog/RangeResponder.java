@@ -106,6 +106,12 @@ final class RangeResponder {
     return range;
   }
 
+  /** Returns whether the request {@code id} is forwarded, and is backlog for its requester. */
+  boolean forwardsBacklog(Peer sender, long id) {
+    ServedRange range = findForwarded(sender, id);
+    return range != null && !range.getRequest().urgent();
+  }
+
   /** Takes an answer to a request that this server has forwarded. Returns false for any other. */
   boolean onUpstreamAnswer(Peer sender, RangeFrame.Answer answer) {
     ServedRange range = findForwarded(sender, answer.requestId());
