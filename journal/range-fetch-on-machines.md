@@ -121,6 +121,11 @@ It refused 429,851 sends from the end of the flapping on. It did not collapse: 9
 
 **Safety.** 319 servers ended with 73,945,143 messages. The 318 finished subscribers had them all, with no duplicate and no wrong order.
 
+## 92 machines: one rate for a view
+
+**Question.** Do the ramp and the oscillation end with one rate for each view, and do site trees hold on real hosts? The simulator says so, but it also said so of the two earlier controllers.
+The 92 hosts of the first question are the smallest cluster that has shown these faults.
+
 ## Open
 
 1. The three causes above, the ramp first.
