@@ -29,6 +29,7 @@ public record NodeStatus(
     @Nullable String refusalReason,
     Latencies latency,
     AdmissionStatus admission,
+    MergeStatus merge,
     List<String> roles,
     LogStatus log,
     List<SiteStatus> sites,
@@ -57,6 +58,23 @@ public record NodeStatus(
       long busyLagMillis,
       long meanWaitMillis,
       boolean ejected) {}
+
+  /**
+   * The control of a merge's rate. The rates are 0 outside a merge.
+   *
+   * @param limitBytesPerSecond the rate at which backlog may be delivered
+   * @param minimumBytesPerSecond the rate that ends the merge in time
+   * @param lagMillis the lag that the merge adds at the subscribers that the view follows
+   * @param congestionPercent the view's delay of live traffic, where admission throttles at 100
+   */
+  public record MergeStatus(
+      long limitBytesPerSecond,
+      long minimumBytesPerSecond,
+      long targetLagMillis,
+      int lagMillis,
+      int congestionPercent,
+      int ownLagMillis,
+      int ownCongestionPercent) {}
 
   /**
    * The two parts of a message's latency.

@@ -2,7 +2,7 @@ package io.meridel.core.node;
 
 import io.meridel.protocol.Rule;
 import io.meridel.protocol.delivery.DeliveryRule;
-import io.meridel.protocol.delivery.GrantPolicy;
+import io.meridel.protocol.delivery.MergePacer;
 import io.meridel.protocol.journal.Journal;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
@@ -44,7 +44,7 @@ public final class ControlPlane {
   private final ProgressAggregator aggregator;
   private final ReportSender sender;
   private final LeaderOverlay overlay;
-  private final GrantPolicy grantPolicy;
+  private final MergePacer mergePacer;
   private final DeliveryRule deliveryRule;
   private final ViewInstaller installer;
   private final GroupFlusher flusher;
@@ -57,13 +57,13 @@ public final class ControlPlane {
       Journal journal,
       CurrentView view,
       Replicator replicator,
-      GrantPolicy grantPolicy,
+      MergePacer mergePacer,
       DeliveryRule deliveryRule,
       ViewInstaller installer,
       StableFrontier stable,
       BooleanSupplier fastTurnover) {
     this.links = links;
-    this.grantPolicy = grantPolicy;
+    this.mergePacer = mergePacer;
     this.deliveryRule = deliveryRule;
     this.installer = installer;
     aggregator =
@@ -115,9 +115,8 @@ public final class ControlPlane {
   public void tick() {
     reports.tick();
     election.tick();
-    long propagationMicros = reports.computePropagationDelayMicros();
-    deliveryRule.setGrantDelay(propagationMicros);
-    grantPolicy.tick(propagationMicros, links.getRoster().getMembers().size());
+    deliveryRule.setGrantDelay(reports.computePropagationDelayMicros());
+    mergePacer.tick(exchange.computeFeedbackMicros());
     exchange.tick();
     deliveryRule.setStartPhase(exchange.findStartPhase());
     flusher.tick();
@@ -163,8 +162,8 @@ public final class ControlPlane {
     }
 
     @Override
-    public void setViewGrant(long stream, long sequence) {
-      deliveryRule.setViewGrant(stream, sequence);
+    public void setViewGrant(long stream, long granted, long delivered) {
+      deliveryRule.setViewGrant(stream, granted, delivered);
     }
   }
 }

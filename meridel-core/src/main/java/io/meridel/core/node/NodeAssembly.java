@@ -14,7 +14,7 @@ import io.meridel.protocol.delivery.DeclaredLosses;
 import io.meridel.protocol.delivery.Deliverer;
 import io.meridel.protocol.delivery.DeliveryRule;
 import io.meridel.protocol.delivery.DeliveryState;
-import io.meridel.protocol.delivery.GrantPolicy;
+import io.meridel.protocol.delivery.MergePacer;
 import io.meridel.protocol.delivery.NamedMessageEnd;
 import io.meridel.protocol.delivery.SiteBarrierResponder;
 import io.meridel.protocol.delivery.SiteBarriers;
@@ -104,7 +104,7 @@ public final class NodeAssembly implements ReplicatedState {
   public final RetainedStore retained;
   public final DeliveryState deliveryState;
   public final Deliverer deliverer;
-  public final GrantPolicy grantPolicy;
+  public final MergePacer mergePacer;
   public final ReserveGate gate;
   public final Replicator replicator;
 
@@ -148,13 +148,13 @@ public final class NodeAssembly implements ReplicatedState {
     deliveryState =
         new DeliveryState(
             context, streams, counts, this::deliverControlRecord, retainedBatches::onDelivered);
-    grantPolicy = new GrantPolicy(context, subscriptions, view);
+    mergePacer = new MergePacer(context, subscriptions, view);
     siteBarriers = new SiteBarriers(streams);
     DeliveryRule deliveryRule =
         new DeliveryRule(context, streams, links, view, budget, losses, siteBarriers);
 
     deliverer =
-        new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, grantPolicy);
+        new Deliverer(context, streams, journal, deliveryRule, deliveryState, counts, mergePacer);
     keepRule = new KeepRule(context, streams, custody, new ThirdCopyPolicy(context, roster, links));
     ledger = new SpaceLedger(context, streams, keepRule, segments);
     custody.setObserver(ledger);
@@ -183,7 +183,7 @@ public final class NodeAssembly implements ReplicatedState {
             journal,
             view,
             replicator,
-            grantPolicy,
+            mergePacer,
             deliveryRule,
             installer,
             stable,

@@ -100,6 +100,7 @@ public final class StatusReporter {
             context.getStoreLatency().createStatus(context.getNow()),
             context.getDeliveryLatency().createStatus(context.getNow())),
         publishing.createAdmissionStatus(),
+        deliverer.createMergeStatus(),
         listRoles(),
         log.describeLog(blockers),
         backlog.listSites(),

@@ -55,6 +55,9 @@ public record Sample(
   /** A number of the status field {@code admission} follows. */
   static final String ADMISSION_PREFIX = "admission.";
 
+  /** A number of the status field {@code merge} follows. */
+  static final String MERGE_PREFIX = "merge.";
+
   static final String CYCLE_COUNT = "cycleCount";
 
   /** The samples whose view differed from the previous sample's. */

@@ -24,14 +24,11 @@ final class BacklogCredit {
   /** The time in which a request is answered and a grant passes the view. */
   private static final long MIN_LEAD_MICROS = 800 * MILLISECOND;
 
-  /** Also covers the time in which a second holder is asked. */
-  private static final long INITIAL_LEAD_MICROS = 2 * SECOND;
-
   /** A view waits for each stall of each of its sites that is longer than the lead. */
   private static final long MAX_LEAD_MICROS = 5 * SECOND;
 
-  /** The part by which the transfer exceeds delivery while the lead grows. */
-  private static final double LEAD_GROWTH = 0.15;
+  /** The transfer runs at this multiple of the merge's rate until it has the maximum lead. */
+  private static final double TRANSFER_TO_MERGE_RATE = 1.25;
 
   private static final long WRITE_QUEUE_MICROS = 100 * MILLISECOND;
   private static final long STALLED_SYNC_MICROS = 500 * MILLISECOND;
@@ -49,7 +46,7 @@ final class BacklogCredit {
   /** Decays only while requests are open, so that a link that flaps resumes at its full rate. */
   private double peakBytesPerSecond;
 
-  private long leadMicros = INITIAL_LEAD_MICROS;
+  private double leadBytes;
   private long deliveredBytes;
   private double deliveredBytesPerSecond;
   private double peakDeliveredBytesPerSecond;
@@ -81,9 +78,10 @@ final class BacklogCredit {
    *
    * @param requesting whether any request is open
    * @param growthBytesPerSecond the rate at which the streams of the backlog grow
+   * @param mergeBytesPerSecond the rate at which backlog may be delivered
    */
   void tick(
-      long elapsedMicros, boolean requesting, long roundTripMicros, double growthBytesPerSecond) {
+      long elapsedMicros, boolean requesting, long roundTripMicros, double growthBytesPerSecond, double mergeBytesPerSecond) {
     this.roundTripMicros = roundTripMicros;
     this.growthBytesPerSecond = growthBytesPerSecond;
     // A window arrives in a burst once in each round trip.
@@ -102,18 +100,16 @@ final class BacklogCredit {
     deliveredBytesPerSecond =
         deliveredBytesPerSecond * Math.exp(-(double) elapsedMicros / DELIVERY_TIME_CONSTANT_MICROS)
             + (double) deliveredBytes * SECOND / DELIVERY_TIME_CONSTANT_MICROS;
-    deliveredBytes = 0;
-    long leadChangeMicros = (long) (LEAD_GROWTH * elapsedMicros);
-    leadMicros =
-        Math.clamp(
-            leadMicros
-                + (computeBytes(deliveredBytesPerSecond, MAX_LEAD_MICROS) > MIN_LEAD_BYTES
-                    ? leadChangeMicros
-                    : -leadChangeMicros),
-            INITIAL_LEAD_MICROS,
-            MAX_LEAD_MICROS);
     peakDeliveredBytesPerSecond =
         Math.max(deliveredBytesPerSecond, peakDeliveredBytesPerSecond * decay);
+    double rate = Math.max(mergeBytesPerSecond, deliveredBytesPerSecond);
+    leadBytes =
+        Math.max(
+            MIN_LEAD_BYTES,
+            Math.min(
+                leadBytes + computeBytes(TRANSFER_TO_MERGE_RATE * rate, elapsedMicros) - deliveredBytes,
+                computeBytes(Math.max(rate, peakDeliveredBytesPerSecond), MAX_LEAD_MICROS)));
+    deliveredBytes = 0;
   }
 
   long getMemoryBytes() {
@@ -140,14 +136,12 @@ final class BacklogCredit {
 
   /**
    * Returns the bytes that may be requested and not yet delivered. They should fit the cache. They
-   * follow the rate of delivery, since a transfer at its own speed would delay live traffic.
+   * grow by the tokens of a bucket, since a burst of the transfer would delay live traffic.
    */
   long computeLeadBytes(long cacheBytes) {
-    double rate = peakDeliveredBytesPerSecond;
-    long cachedBytes = Math.min(computeBytes(rate, leadMicros), cacheBytes * 3 / 4);
     return Math.max(
-        Math.max(MIN_LEAD_BYTES, cachedBytes),
-        computeBytes(rate, MIN_LEAD_MICROS + 2 * roundTripMicros));
+        Math.max(MIN_LEAD_BYTES, Math.min((long) leadBytes, cacheBytes * 3 / 4)),
+        computeBytes(peakDeliveredBytesPerSecond, MIN_LEAD_MICROS + 2 * roundTripMicros));
   }
 
   /**

@@ -176,7 +176,7 @@ final class BacklogFetcher {
     }
     services
         .credit()
-        .tick(elapsedMicros, !services.requests().isEmpty(), roundTripMicros, growthBytesPerSecond);
+        .tick(elapsedMicros, !services.requests().isEmpty(), roundTripMicros, growthBytesPerSecond, context.getLoad().getMergeBytesPerSecond());
     services.selector().setGrowth(growthBySite);
     services.detours().setSourceSites(sourceSites);
     waitingBacklogs.clear();

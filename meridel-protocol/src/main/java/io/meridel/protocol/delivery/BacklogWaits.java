@@ -23,10 +23,10 @@ public final class BacklogWaits {
     /** The history of a subscriber leaves no space. */
     SUBSCRIBER,
 
-    /** This server's own grant, which follows its subscribers and its live traffic. */
-    WINDOW,
+    /** The rate of the merge, which follows the view's subscribers and live traffic. */
+    RATE,
 
-    /** The grant of other servers. */
+    /** Other servers of the view, which lack the next batch. */
     GRANT,
 
     /** A sync here or of the second copy, a read of headers, or free space for records. */
@@ -58,8 +58,8 @@ public final class BacklogWaits {
           stream.getKnown() > appended && stream.getReceived() <= appended
               ? arrivalReasons.apply(stream)
               : Reason.DISK;
-      case DeliveryRule.Paced _ when stream.getDurable() <= appended -> Reason.DISK;
-      case DeliveryRule.Paced _ -> stream.getGranted() > appended ? Reason.GRANT : Reason.WINDOW;
+      case DeliveryRule.Paced _ when stream.getViewGranted() > appended -> Reason.RATE;
+      case DeliveryRule.Paced _ -> stream.getDurable() > appended ? Reason.GRANT : Reason.DISK;
       case DeliveryRule.NoSecondCopy _ -> Reason.DISK;
       default -> Reason.RANGE;
     };

@@ -1,5 +1,6 @@
 package io.meridel.protocol.delivery;
 
+import io.meridel.protocol.NodeStatus;
 import io.meridel.protocol.journal.DeliveredBatch;
 import io.meridel.protocol.journal.Journal;
 import io.meridel.protocol.journal.JournalRecord;
@@ -57,7 +58,7 @@ public final class Deliverer {
   private final DeliveryRule rule;
   private final DeliveryState state;
   private final MessageCounts counts;
-  private final GrantPolicy grantPolicy;
+  private final MergePacer pacer;
 
   private final Map<Long, HeldQueue> queues = new LinkedHashMap<>();
   private final DeliveryScheduler scheduler = new DeliveryScheduler();
@@ -80,7 +81,7 @@ public final class Deliverer {
       DeliveryRule rule,
       DeliveryState state,
       MessageCounts counts,
-      GrantPolicy grantPolicy) {
+      MergePacer pacer) {
 
     this.context = context;
     this.streams = streams;
@@ -88,13 +89,13 @@ public final class Deliverer {
     this.rule = rule;
     this.state = state;
     this.counts = counts;
-    this.grantPolicy = grantPolicy;
+    this.pacer = pacer;
     this.changes = streams.openChangeFeed();
   }
 
   /** Queues the batches that end the received prefix of {@code stream}. */
   public void add(StreamState stream, Batches batches, boolean backlog) {
-    grantPolicy.recordBatches(stream, batches);
+    pacer.recordArrival(stream, batches);
     HeldQueue queue = getQueue(stream);
     for (int index = 0; index < batches.size(); index++) {
       queue.add(
@@ -282,6 +283,10 @@ public final class Deliverer {
     return waits.createStatus();
   }
 
+  public NodeStatus.MergeStatus createMergeStatus() {
+    return pacer.createStatus();
+  }
+
   /** A tick begins with the block reasons that the previous cycle has left. */
   private void sampleWait(long elapsedMicros) {
     backlogStreams
@@ -332,6 +337,7 @@ public final class Deliverer {
       HeldQueue.Entry entry = findDeliverable(queue);
       if (entry != null && acquireRuns(queue, entry)) {
         batches.add(state.deliver(entry));
+        pacer.recordDelivery(queue.getStream(), entry);
         if (rule.isLiveTraffic(entry)) {
           liveHeaders.add(entry.header());
         }
@@ -372,13 +378,14 @@ public final class Deliverer {
       }
       return null;
     }
-    DeliveryRule.BlockReason blockReason = rule.findBlockReason(queue, entry);
+    DeliveryRule.BlockReason blockReason = rule.findBlockReason(queue, entry, pacer);
     if (blockReason == null) {
       return entry;
     }
     scheduler.block(queue, blockReason);
-
-    grantPolicy.setAwaitingGrant(stream, blockReason instanceof DeliveryRule.Paced);
+    if (blockReason instanceof DeliveryRule.Paced) {
+      pacer.recordWait(stream, entry);
+    }
     if (blockReason instanceof DeliveryRule.MissingDependency missing
         && rule.isUrgent(queue, entry)) {
       markUrgent(missing.stream(), missing.sequence());
@@ -419,7 +426,6 @@ public final class Deliverer {
   private void removeQueue(HeldQueue queue) {
     scheduler.cancel(queue);
     queues.remove(queue.getStream().getId());
-    grantPolicy.recordDrained(queue.getStream());
   }
 
   private HeldQueue getQueue(StreamState stream) {

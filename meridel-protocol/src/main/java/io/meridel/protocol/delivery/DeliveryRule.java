@@ -43,7 +43,7 @@ public final class DeliveryRule {
   /** No other server is known to have synced the batch. */
   public record NoSecondCopy() implements BlockReason {}
 
-  /** Some member of the view has not granted this backlog. */
+  /** A site of the view lacks this backlog, or the rate of the merge does not allow it yet. */
   public record Paced() implements BlockReason {}
 
   /** What a server that is not ready knows of the view that it will join. */
@@ -82,9 +82,9 @@ public final class DeliveryRule {
     this.budget = budget;
   }
 
-  /** Sets the prefix of {@code stream} that every member of the view has granted. */
-  public void setViewGrant(long stream, long sequence) {
-    streams.get(stream).setViewGranted(sequence);
+  /** Sets the prefixes of {@code stream} that the view has granted, and that a member has delivered. */
+  public void setViewGrant(long stream, long granted, long delivered) {
+    streams.get(stream).setViewPrefixes(granted, delivered);
   }
 
   /**
@@ -116,7 +116,7 @@ public final class DeliveryRule {
     return null;
   }
 
-  @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry) {
+  @Nullable BlockReason findBlockReason(HeldQueue queue, HeldQueue.Entry entry, MergePacer pacer) {
     BatchHeader header = entry.header();
     BlockReason missing = findMissingPredecessor(queue, header);
     if (missing != null) {
@@ -139,8 +139,13 @@ public final class DeliveryRule {
             && (ready || startPhase == StartPhase.FOLLOWING)
             && context.getConfig().pacedMerges()
             && !isUrgent(queue, entry);
-    if (!paced || header.firstSequence() <= computeGrantedSequence(queue.getStream())) {
+    StreamState stream = queue.getStream();
+    if (!paced || header.firstSequence() <= stream.getViewDelivered()) {
       return null;
+    }
+    // A log without space cannot wait for other members, but still protects the subscribers.
+    if (header.firstSequence() <= stream.getViewGranted() || !budget.canAwaitGrant()) {
+      return !ready || pacer.hasTokens(stream) ? null : new Paced();
     }
     // A member that grants nothing would stay in sync for as long as nobody delivers, and so would
     // never leave the view. One batch past it makes it fall behind, and the rest stays paced.
@@ -175,12 +180,6 @@ public final class DeliveryRule {
     BatchHeader header = entry.header();
     return header.firstSequence() <= queue.getUrgentSequence()
         || (!header.sideStream() && view.contains(header.sequencer()));
-  }
-
-  /** A log without space cannot wait for other members, but still protects its own subscribers. */
-  private long computeGrantedSequence(StreamState stream) {
-    long granted = stream.getViewGranted();
-    return budget.canAwaitGrant() ? granted : Math.max(granted, stream.getGranted());
   }
 
   /** Prefers a copy in this site, so that a client that saw the batch can fail over locally. */

@@ -12,7 +12,11 @@ import io.meridel.protocol.view.CurrentView;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
+import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
+import io.meridel.wire.peer.MergeLoad;
+import io.meridel.protocol.progress.MergeLoadSelector;
+import io.meridel.protocol.progress.PacingQuantile;
 import io.meridel.wire.peer.MembershipFrame;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,8 +94,7 @@ final class LeaderReporter {
         new ProgressAggregator.Source(
             context.getSelfId(),
             own,
-            ejection.isPacing(context.getSelfId()),
-            context.getLoad().getGrantBasis(),
+            isPacing(context.getSelfId(), context.getLoad().getGrantBasis()),
             1));
     Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
     for (Peer follower : election.getFollowers()) {
@@ -100,22 +103,19 @@ final class LeaderReporter {
           new ProgressAggregator.Source(
               follower.getId(),
               table,
-              inSync.contains(follower) && ejection.isPacing(follower.getId()),
-              reports.getSummary(follower).load().grantBasis(),
+              inSync.contains(follower) && isPacing(follower.getId(), reports.getSummary(follower).load().grantBasis()),
               1));
     }
     List<ProgressAggregator.Source> groups = new ArrayList<>();
     for (long group : overlay.getConnectedGroups()) {
       Announcement.Progress progress = overlay.find(group, Announcement.Progress.class);
-      Announcement.Topology topology = overlay.find(group, Announcement.Topology.class);
       if (progress != null && group != overlay.getOwnGroup()) {
         groups.add(
             new ProgressAggregator.Source(
                 group,
                 overlay.getReplica(group).getTable(),
-                overlay.getInSyncGroups().contains(group),
-                progress.load().grantBasis(),
-                topology == null ? 1 : topology.members().size()));
+                overlay.getInSyncGroups().contains(group) && progress.load().grantBasis() != GrantBasis.BLOCKED,
+                countMembers(group)));
       }
     }
     aggregator.updateAsLeader(members, groups);
@@ -127,7 +127,7 @@ final class LeaderReporter {
     election
         .getInSyncFollowers()
         .forEach(follower -> loads.add(reports.getSummary(follower).load()));
-    LoadReport siteLoad = LoadReport.aggregateServers(loads);
+    LoadReport siteLoad = LoadReport.aggregateServers(loads, selectSiteLoad(ownLoad));
     overlay.announceProgress(siteLoad);
     LoadReport viewLoad =
         LoadReport.aggregateSites(
@@ -135,7 +135,7 @@ final class LeaderReporter {
                 .map(Announcement.Progress::load)
                 .toList(),
             siteLoad,
-            Ids.hashName(context.getSelf().site()));
+            Ids.hashName(context.getSelf().site()), selectViewLoad());
     for (Peer peer : links.getLiveSitePeers()) {
       sender.sendReport(
           peer,
@@ -168,6 +168,38 @@ final class LeaderReporter {
         .filter(follower -> reports.getSummary(follower).reachabilityDigest() != digest)
         .forEach(follower -> sender.sendState(follower, frame));
     return frame;
+  }
+
+  private MergeLoad selectSiteLoad(LoadReport ownLoad) {
+    MergeLoadSelector servers = new MergeLoadSelector();
+    servers.addSource(ownLoad, isPacing(context.getSelfId(), ownLoad.grantBasis()), 1);
+    Set<Peer> inSync = Set.copyOf(election.getInSyncFollowers());
+    for (Peer follower : election.getFollowers()) {
+      LoadReport load = reports.getSummary(follower).load();
+      servers.addSource(
+          load, inSync.contains(follower) && isPacing(follower.getId(), load.grantBasis()), 1);
+    }
+    return servers.selectLoad(PacingQuantile::selectSiteLimit);
+  }
+
+  private MergeLoad selectViewLoad() {
+    MergeLoadSelector sites = new MergeLoadSelector();
+    for (long group : overlay.getInSyncGroups()) {
+      Announcement.Progress progress = overlay.find(group, Announcement.Progress.class);
+      if (progress != null) {
+        sites.addSource(progress.load(), true, countMembers(group));
+      }
+    }
+    return sites.selectLoad(PacingQuantile::selectViewLimit);
+  }
+
+  private boolean isPacing(long server, GrantBasis basis) {
+    return basis != GrantBasis.BLOCKED && ejection.isPacing(server);
+  }
+
+  private int countMembers(long group) {
+    Announcement.Topology topology = overlay.find(group, Announcement.Topology.class);
+    return topology == null ? 1 : topology.members().size();
   }
 
   private boolean isEligibleForView(long server) {

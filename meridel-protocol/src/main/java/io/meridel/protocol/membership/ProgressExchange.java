@@ -19,7 +19,6 @@ import io.meridel.protocol.stream.StreamTable;
 import io.meridel.protocol.view.CurrentView;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
-import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
 import io.meridel.wire.peer.MembershipFrame;
 import io.meridel.wire.peer.ProgressDelta;
@@ -122,6 +121,17 @@ public final class ProgressExchange {
     return aggregator.listMinimums();
   }
 
+  /** Returns the time until the load of the view shows a change of its merge's rate. */
+  public long computeFeedbackMicros() {
+    boolean singleSite =
+        view.getMembers().stream()
+            .map(links.getRoster()::find)
+            .allMatch(member -> member != null && member.site().equals(context.getSelf().site()));
+    return singleSite
+        ? 2 * reports.getIntervalMicros() + 3 * Links.TICK_INTERVAL / 2
+        : reports.computePropagationDelayMicros();
+  }
+
   /** Returns the lag of live traffic here, or that behind the leader during a catch-up. */
   long getLagMicros() {
     return latestLagMicros;
@@ -183,6 +193,7 @@ public final class ProgressExchange {
     long lagMicros =
         lagMeter.measureLagMicros(
             componentTable, context.getLoad().getPropagationDelayMicros(), context.getNow());
+    context.getLoad().setDeliveryLagMicros(lagMicros);
     Peer leader = election.getLeader();
     return leader != null && isLagBehindLeader() ? reports.getLagMicros(leader) : lagMicros;
   }
@@ -215,7 +226,7 @@ public final class ProgressExchange {
         slowSources,
         toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
         context.getLoad().getOwnProducerRate(),
-        context.getLoad().getGrantBasis());
+        context.getLoad().getGrantBasis(), context.getLoad().getOwnMergeLoad());
   }
 
   private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros, long standingLagMicros) {
@@ -265,7 +276,7 @@ public final class ProgressExchange {
     }
     aggregator.updateAsFollower(
         new ProgressAggregator.Source(
-            Ids.NONE, componentTable, view.getMembers().size() > 1, GrantBasis.NO_SUBSCRIBER, 1),
+            Ids.NONE, componentTable, view.getMembers().size() > 1, 1),
         election.findLeaderReport() != null,
         links.getState(context.getSelfId()).ready());
   }

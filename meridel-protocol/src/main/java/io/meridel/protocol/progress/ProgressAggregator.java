@@ -31,13 +31,16 @@ public final class ProgressAggregator {
     /** Notes what other servers have delivered, and what they hold durably. */
     void onRemoteProgress(Frontier delivered, Frontier available);
 
-    /** Sets the prefix that all members of the view allow, or 0 if it is delivered here. */
-    void setViewGrant(long stream, long sequence);
+    /**
+     * Sets the prefix that all sites of the view have, and the one that another member has
+     * delivered. Each is 0 if it is delivered here.
+     */
+    void setViewGrant(long stream, long granted, long delivered);
   }
 
   /** The table of the server or group {@code id}, and whether its grants count. */
   public record Source(
-      long id, ProgressTable table, boolean granting, GrantBasis basis, int serverCount) {}
+      long id, ProgressTable table, boolean granting, int serverCount) {}
 
   /** What all of {@code servers} have delivered. A row is tracked if one of them tracks it. */
   public record Minimum(List<Long> servers, ProgressTable table) {}
@@ -137,9 +140,8 @@ public final class ProgressAggregator {
 
   /**
    * Updates the own table. The grant is that of {@code leader} if it is granting, else the own. A
-   * server that is {@code joining} the leader's view stays behind what that holds back, since the
-   * view would have to deliver its lead at once. Until it is {@code ready}, its subscribers do not
-   * pace it.
+   * server that is {@code joining} the leader's view does not pass the leader while that has
+   * backlog, since the view would have to deliver its lead at once.
    */
   public void updateAsFollower(Source leader, boolean joining, boolean ready) {
     if (joining != wasJoining || ready != wasReady) {
@@ -157,20 +159,16 @@ public final class ProgressAggregator {
       ProgressRow component = leader.table().get(stream);
       ProgressRow own = describeOwn(stream);
       putOwn(own, component.tracked());
-      ProgressRow local =
-          ready
-              ? own
-              : ProgressRow.of(
-                  stream, own.delivered(), own.getAvailable(), own.getAvailable(), false);
-      boolean heldBack =
-          joining
-              && component.getGranted() < Math.min(component.getAvailable(), local.getGranted());
-      applyGrant(
-          own,
-          grantHold.limitGrant(
-              own,
-              (ready && leader.granting()) || heldBack ? component : local,
-              component.getGranted()));
+      if (ready && leader.granting()) {
+        applyGrant(
+            own,
+            grantHold.limitGrant(own, component, component.getGranted()).getGranted(),
+            component.delivered());
+      } else if (joining && component.delivered() < component.getAvailable()) {
+        applyGrant(own, Math.min(component.delivered(), own.getAvailable()), 0);
+      } else {
+        applyGrant(own, own.getAvailable(), 0);
+      }
     }
   }
 
@@ -180,17 +178,18 @@ public final class ProgressAggregator {
    */
   public void updateAsLeader(List<Source> newMembers, List<Source> newGroups) {
     trackingTable = componentTable;
-    GrantBasis siteBasis = GrantBasis.aggregate(newMembers.stream().map(Source::basis).toList());
     for (long stream : takeChangedStreams(newMembers, newGroups)) {
       ProgressRow own = describeOwn(stream);
       Aggregate aggregate = new Aggregate();
       Aggregate granting = new Aggregate();
       Aggregate lagging = new Aggregate();
-      GrantSelector servers = new GrantSelector();
+      PacingQuantile servers = new PacingQuantile();
+      long viewDelivered = 0;
       for (Source member : members) {
         ProgressRow row = member.table().equals(ownTable) ? own : member.table().get(stream);
         aggregate.add(row);
-        servers.addSource(row, member.granting(), member.basis(), 1);
+        addGrant(servers, row, member.granting(), 1);
+        viewDelivered = Math.max(viewDelivered, member.granting() ? row.delivered() : 0);
         (member.granting() ? granting : lagging).add(row);
       }
       aggregate.tracked |= leaderTrackedStreams.contains(stream);
@@ -198,31 +197,28 @@ public final class ProgressAggregator {
           aggregate.toRow(
               own,
               context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)
-                  ? servers.selectSiteGrant()
-                  : servers.selectLowestGrant());
-      GrantSelector sites = new GrantSelector();
-      sites.addSource(group, true, siteBasis, members.size());
-      GrantSelector connectedSites = new GrantSelector();
+                  ? servers.selectSiteLimit()
+                  : servers.selectLowestLimit());
+      PacingQuantile sites = new PacingQuantile();
+      addGrant(sites, group, true, members.size());
+      PacingQuantile connectedSites = new PacingQuantile();
       for (Source other : groups) {
         ProgressRow row = other.table().get(stream);
         aggregate.add(row);
-        sites.addSource(row, other.granting(), other.basis(), other.serverCount());
-        connectedSites.addSource(
-            row,
-            other.granting() || grantHold.isNewGroup(other.table()),
-            other.basis(),
-            other.serverCount());
+        addGrant(sites, row, other.granting(), other.serverCount());
+        addGrant(connectedSites, row, other.granting() || grantHold.isNewGroup(other.table()), other.serverCount());
+        viewDelivered = Math.max(viewDelivered, other.granting() ? row.delivered() : 0);
       }
       ProgressRow component =
           grantHold.limitGrant(
-              own, aggregate.toRow(own, sites.selectViewGrant()), connectedSites.selectViewGrant());
+              own, aggregate.toRow(own, sites.selectViewLimit()), connectedSites.selectViewLimit());
       ProgressRow empty = ProgressRow.createEmpty(stream);
       putOwn(own, aggregate.tracked);
       grantingMinimum.put(aggregate.tracked ? granting.toMinimum(stream) : empty);
       laggingMinimum.put(aggregate.tracked ? lagging.toMinimum(stream) : empty);
       groupTable.put(aggregate.tracked ? group : empty);
       componentTable.put(aggregate.tracked ? component : empty);
-      applyGrant(own, component);
+      applyGrant(own, component.getGranted(), viewDelivered);
     }
   }
 
@@ -305,7 +301,7 @@ public final class ProgressAggregator {
             id,
             reportedPrefix.applyAsLong(stream),
             stream.getDurable(),
-            stream.getGranted(),
+            stream.getDurable(),
             stream.getDurable() > stream.getDelivered() || compactDelivered.get(id) > 0);
   }
 
@@ -320,9 +316,14 @@ public final class ProgressAggregator {
     }
   }
 
-  private void applyGrant(ProgressRow own, ProgressRow view) {
+  private void applyGrant(ProgressRow own, long granted, long delivered) {
     dataPlane.setViewGrant(
-        own.stream(), view.getGranted() > own.delivered() ? view.getGranted() : 0);
+        own.stream(), granted > own.delivered() ? granted : 0, delivered > own.delivered() ? delivered : 0);
+  }
+
+  /** A skipped site still bounds the grant to what has crossed its links. */
+  private static void addGrant(PacingQuantile grants, ProgressRow row, boolean granting, int serverCount) {
+    grants.addSource(row.getGranted(), row.getAvailable(), granting, GrantBasis.NO_SUBSCRIBER, serverCount);
   }
 
   /** The combination of one stream's rows. */

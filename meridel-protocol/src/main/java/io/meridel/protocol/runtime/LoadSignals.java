@@ -2,6 +2,7 @@ package io.meridel.protocol.runtime;
 
 import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
+import io.meridel.wire.peer.MergeLoad;
 
 /** The latest measurements of the load on this server and on its view. */
 public final class LoadSignals {
@@ -30,7 +31,10 @@ public final class LoadSignals {
   private GrantBasis subscriberBasis = GrantBasis.NO_SUBSCRIBER;
   private boolean blockedBySubscriber;
   private double congestionRatio;
+  private long deliveryLagMicros;
   private boolean merging;
+  private MergeLoad ownMergeLoad = MergeLoad.IDLE;
+  private double mergeBytesPerSecond;
   private int ownProducerRate;
 
   /** The highest sample of the last one to two seconds. */
@@ -204,13 +208,37 @@ public final class LoadSignals {
     congestionRatio = ratio;
   }
 
-  /** Returns whether backlog waits for its grant, and so can yield to live traffic. */
+  /** Returns whether backlog is paced, and so can yield to live traffic. */
   public boolean isMerging() {
     return merging;
   }
 
-  public void setMerging(boolean merging) {
+  public MergeLoad getOwnMergeLoad() {
+    return ownMergeLoad;
+  }
+
+  public MergeLoad getViewMergeLoad() {
+    return viewLoad.mergeLoad();
+  }
+
+  /** Returns the rate at which backlog may be delivered, or 0 outside a merge. */
+  public double getMergeBytesPerSecond() {
+    return mergeBytesPerSecond;
+  }
+
+  public void setMerge(boolean merging, MergeLoad ownLoad, double bytesPerSecond) {
     this.merging = merging;
+    ownMergeLoad = ownLoad;
+    mergeBytesPerSecond = bytesPerSecond;
+  }
+
+  /** Returns for how long this server has known of its oldest undelivered live message. */
+  public long getDeliveryLagMicros() {
+    return deliveryLagMicros;
+  }
+
+  public void setDeliveryLagMicros(long micros) {
+    deliveryLagMicros = micros;
   }
 
   public int getOwnProducerRate() {

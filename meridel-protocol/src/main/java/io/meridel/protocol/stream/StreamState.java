@@ -34,8 +34,8 @@ public final class StreamState {
   private long declined;
   private long copied;
   private long copiedInSite;
-  private long granted;
   private long viewGranted;
+  private long viewDelivered;
   private boolean distant;
   private long claimLimit = Long.MAX_VALUE;
 
@@ -183,26 +183,20 @@ public final class StreamState {
     return copiedInSite;
   }
 
-  /** Returns the prefix that this server grants. The delivered prefix is granted too. */
-  public long getGranted() {
-    return granted;
-  }
-
-  /** Returns the prefix that every member of the view has granted, or has as stable. */
+  /** Returns the prefix that every site of the view has durably. */
   public long getViewGranted() {
-    return Math.max(viewGranted, stable);
+    return viewGranted;
   }
 
-  public void setGranted(long sequence) {
-    if (sequence != granted) {
-      granted = sequence;
-      changeListener.accept(this);
-    }
+  /** Returns the prefix that another member of the view has delivered. */
+  public long getViewDelivered() {
+    return Math.max(viewDelivered, stable);
   }
 
-  public void setViewGranted(long sequence) {
-    if (sequence != viewGranted) {
-      viewGranted = sequence;
+  public void setViewPrefixes(long granted, long delivered) {
+    if (granted != viewGranted || delivered != viewDelivered) {
+      viewGranted = granted;
+      viewDelivered = delivered;
       changeListener.accept(this);
     }
   }
@@ -405,8 +399,8 @@ public final class StreamState {
     declined = 0;
     copied = 0;
     copiedInSite = 0;
-    granted = 0;
     viewGranted = 0;
+    viewDelivered = 0;
   }
 
   /** The part of a stream's state that a checkpoint or the archive keeps. */

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -339,7 +340,7 @@ final class LoadedMerge {
   private void printProgress(long elapsedMicros, long sentCount, List<Long> previousBusyMicros) {
     System.out.printf(
         Locale.ROOT,
-        "%3d s: backlog %s, busy %s%%, view %s, waited %s ms%n",
+        "%3d s: backlog %s, busy %s%%, view %s, waited %s ms, %s%n",
         elapsedMicros / SECOND,
         listQuantiles(HostKind.NORMAL, host -> sentCount - host.getDeliveredCount()),
         listQuantiles(
@@ -349,6 +350,7 @@ final class LoadedMerge {
                     * 100
                     / POLL_INTERVAL_MICROS),
         listQuantiles(HostKind.NORMAL, host -> host.server.getNode().getViewMembers().size()),
-        computeMeanWaitMillis());
+        computeMeanWaitMillis(),
+        streamHosts(HostKind.NORMAL).min(Comparator.comparingLong(Host::getDeliveredCount)).orElseThrow().getParts().deliverer.createMergeStatus());
   }
 }

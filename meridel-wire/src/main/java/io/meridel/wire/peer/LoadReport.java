@@ -10,16 +10,17 @@ import java.util.function.ToIntFunction;
  * @param subscriberLagMillis the lag of the slowest live subscriber behind its server. A site has
  *     the one that half of its servers reach, and a view the one that half of its sites reach.
  * @param producerRate kibibytes a second of the heaviest producers; aggregated by the maximum
- * @param grantBasis of a server or a site, what its grant follows
+ * @param grantBasis of a server or a site, what the lag of its {@code mergeLoad} follows
  */
 public record LoadReport(
     Lags lags,
     List<SlowSource> slowSources,
     int subscriberLagMillis,
     int producerRate,
-    GrantBasis grantBasis) {
+    GrantBasis grantBasis,
+    MergeLoad mergeLoad) {
   public static final LoadReport IDLE =
-      new LoadReport(new Lags(0, 0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER);
+      new LoadReport(new Lags(0, 0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER, MergeLoad.IDLE);
 
   /**
    * The delays of the live messages from a set of sites.
@@ -39,7 +40,7 @@ public record LoadReport(
   /** The lags of the messages from the site whose name has the hash {@code site}. */
   public record SlowSource(long site, Lags lags) {}
 
-  public static LoadReport aggregateServers(List<LoadReport> servers) {
+  public static LoadReport aggregateServers(List<LoadReport> servers, MergeLoad mergeLoad) {
     return new LoadReport(
         aggregateServerLags(servers.stream().map(LoadReport::lags).toList()),
         servers.stream()
@@ -49,7 +50,7 @@ public record LoadReport(
             .toList(),
         selectCommon(servers, LoadReport::subscriberLagMillis),
         selectHighest(servers, LoadReport::producerRate, 1),
-        GrantBasis.aggregate(servers.stream().map(LoadReport::grantBasis).toList()));
+        GrantBasis.aggregate(servers.stream().map(LoadReport::grantBasis).toList()), mergeLoad);
   }
 
   /**
@@ -59,7 +60,7 @@ public record LoadReport(
    * one, so there the lag of the link between them counts too.
    */
   public static LoadReport aggregateSites(
-      List<LoadReport> sites, LoadReport ownSite, long ownSource) {
+      List<LoadReport> sites, LoadReport ownSite, long ownSource, MergeLoad mergeLoad) {
     List<Lags> lags = listLags(sites, ownSource);
     return new LoadReport(
         new Lags(
@@ -74,7 +75,7 @@ public record LoadReport(
         List.of(),
         selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
         selectHighest(sites, LoadReport::producerRate, 1),
-        GrantBasis.NO_SUBSCRIBER);
+        GrantBasis.NO_SUBSCRIBER, mergeLoad);
   }
 
   /** Returns the delivery lag of the slowest source. */

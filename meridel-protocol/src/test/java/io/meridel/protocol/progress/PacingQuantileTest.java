@@ -6,40 +6,39 @@ import static io.meridel.wire.peer.GrantBasis.SEVERAL_SUBSCRIBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.GrantBasis;
-import io.meridel.wire.peer.ProgressRow;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-final class GrantSelectorTest {
+final class PacingQuantileTest {
   private static final long AVAILABLE = 1000;
 
-  private final GrantSelector selector = new GrantSelector();
+  private final PacingQuantile selector = new PacingQuantile();
 
   @Test
   void siteGrantsTheMedianOfItsServers() {
     addServers(ONE_SUBSCRIBER, LongStream.rangeClosed(1, 23).toArray());
-    assertThat(selector.selectSiteGrant()).isEqualTo(12);
+    assertThat(selector.selectSiteLimit()).isEqualTo(12);
   }
 
   @Test
   void serversThatDoNotGrantCountAsTheSlowest() {
     addServers(SEVERAL_SUBSCRIBERS, 30, 40, 50);
-    selector.addSource(createRow(900, AVAILABLE), false, ONE_SUBSCRIBER, 1);
-    selector.addSource(createRow(900, AVAILABLE), true, GrantBasis.BLOCKED, 1);
-    assertThat(selector.selectSiteGrant()).isEqualTo(30);
+    selector.addSource(900, AVAILABLE, false, ONE_SUBSCRIBER, 1);
+    selector.addSource(900, AVAILABLE, true, GrantBasis.BLOCKED, 1);
+    assertThat(selector.selectSiteLimit()).isEqualTo(30);
   }
 
   @Test
   void siteOfTwoWaitsForBothServers() {
     addServers(SEVERAL_SUBSCRIBERS, 10, 20);
-    assertThat(selector.selectSiteGrant()).isEqualTo(10);
+    assertThat(selector.selectSiteLimit()).isEqualTo(10);
   }
 
   @Test
   void serversWithoutSubscribersDoNotRaiseTheMedian() {
     addServers(NO_SUBSCRIBER, 900, 900, 900, 900, 900);
     addServers(SEVERAL_SUBSCRIBERS, 10, 20, 30);
-    assertThat(selector.selectSiteGrant()).isEqualTo(20);
+    assertThat(selector.selectSiteLimit()).isEqualTo(20);
   }
 
   @Test
@@ -47,27 +46,23 @@ final class GrantSelectorTest {
     addSite(10, AVAILABLE, 2);
     addSite(20, AVAILABLE, 4);
     addSite(30, AVAILABLE, 23);
-    assertThat(selector.selectViewGrant()).isEqualTo(20);
+    assertThat(selector.selectViewLimit()).isEqualTo(20);
   }
 
   @Test
   void viewWaitsForTheLinksOfSkippedSite() {
     addSite(10, 15, 2);
     addSite(30, AVAILABLE, 23);
-    assertThat(selector.selectViewGrant()).isEqualTo(15);
+    assertThat(selector.selectViewLimit()).isEqualTo(15);
   }
 
   private void addServers(GrantBasis basis, long... grants) {
     for (long granted : grants) {
-      selector.addSource(createRow(granted, AVAILABLE), true, basis, 1);
+      selector.addSource(granted, AVAILABLE, true, basis, 1);
     }
   }
 
   private void addSite(long granted, long available, int serverCount) {
-    selector.addSource(createRow(granted, available), true, SEVERAL_SUBSCRIBERS, serverCount);
-  }
-
-  private static ProgressRow createRow(long granted, long available) {
-    return ProgressRow.of(1, 0, available, granted, true);
+    selector.addSource(granted, available, true, SEVERAL_SUBSCRIBERS, serverCount);
   }
 }

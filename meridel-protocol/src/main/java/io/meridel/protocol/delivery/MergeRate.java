@@ -1,0 +1,124 @@
+package io.meridel.protocol.delivery;
+
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+import static io.meridel.protocol.runtime.Context.SECOND;
+
+import io.meridel.wire.peer.MergeLoad;
+
+/**
+ * The work a second at which a view delivers backlog. Lag is the integral of the excess rate, so
+ * this is a PI controller on the logarithm of the rate. All members run it on the same {@link
+ * MergeLoad}. See journal/one-rate-for-a-view.md.
+ */
+final class MergeRate {
+  private static final double MIN_TARGET_SECONDS = 0.05;
+
+  /**
+   * A large view follows the highest of several noisy lags, so each doubling of its members above
+   * {@link #SMALL_VIEW_SIZE} adds this to the target.
+   */
+  private static final double TARGET_SECONDS_PER_DOUBLING = 0.045;
+
+  static final int SMALL_VIEW_SIZE = 8;
+
+  /** This congestion counts as the target lag, so backlog yields before admission throttles. */
+  private static final double TARGET_CONGESTION_PERCENT = 60;
+
+  /** At this congestion the streams' growth no longer sets a minimum rate. */
+  private static final double MAX_CONGESTION_PERCENT = 150;
+
+  private static final double INTEGRAL_GAIN = 0.3;
+
+  /** The logarithm of a small view's growth in one feedback delay, while it has no lag. */
+  private static final double SLOW_START_GAIN = 0.8;
+
+  /** After a lag the slow start returns gradually, since it would oscillate near the capacity. */
+  private static final double FEEDBACK_DELAYS_TO_SLOW_START = 12;
+
+  /** An unused rate is unproven, and would cause a burst when another limit is lifted. */
+  private static final double MAX_RATE_TO_PEAK = 2;
+
+  /** A shorter pause of the merge keeps most of the rate. */
+  private static final double PEAK_SECONDS = 5;
+
+  /** What a view with no live traffic delivers before the first feedback. */
+  private static final double INITIAL_WORK = 512 << 10;
+
+  private static final double MIN_WORK_PER_SECOND = 64 << 10;
+
+  private double feedbackSeconds = 1;
+  private double targetSeconds = MIN_TARGET_SECONDS;
+
+  /** The rate that applies with no lag. */
+  private double integratedRate = MIN_WORK_PER_SECOND;
+
+  private double initialRate = MIN_WORK_PER_SECOND;
+  private double workPerSecond = MIN_WORK_PER_SECOND;
+  private double usedRate;
+  private double peakRate;
+  private double slowStartShare;
+
+  /** Returns the part of the streams' growth that the minimum rate covers at {@code load}. */
+  static double computeGrowthShare(MergeLoad load) {
+    double excess =
+        (load.congestionPercent() - TARGET_CONGESTION_PERCENT)
+            / (MAX_CONGESTION_PERCENT - TARGET_CONGESTION_PERCENT);
+    return 1 - Math.pow(Math.clamp(excess, 0, 1), 2);
+  }
+
+  /** {@code feedbackMicros} is the time until a change of the rate shows in the view's load. */
+  void setView(int memberCount, long feedbackMicros) {
+    feedbackSeconds = (double) feedbackMicros / SECOND;
+    double doublingCount = Math.log((double) memberCount / SMALL_VIEW_SIZE) / Math.log(2);
+    targetSeconds = MIN_TARGET_SECONDS + TARGET_SECONDS_PER_DOUBLING * Math.max(0, doublingCount);
+  }
+
+  /** Prepares the next merge, which starts at the rate that the subscribers take already. */
+  void reset(double liveWorkPerSecond) {
+    initialRate = Math.max(INITIAL_WORK / feedbackSeconds, liveWorkPerSecond);
+    integratedRate = initialRate;
+    workPerSecond = initialRate;
+    usedRate = 0;
+    peakRate = 0;
+    slowStartShare = 1;
+  }
+
+  /** Takes the {@code deliveredWork} of the last {@code seconds}. */
+  void update(MergeLoad load, double deliveredWork, double minimumRate, double seconds) {
+    usedRate += (deliveredWork / seconds - usedRate) * -Math.expm1(-2 * seconds / feedbackSeconds);
+    peakRate = Math.max(usedRate, peakRate * (1 - seconds / PEAK_SECONDS));
+    double lagSeconds =
+        Math.max(
+            (double) load.lagMillis() * MILLISECOND / SECOND,
+            targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT);
+    double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
+    slowStartShare =
+        idleShare == 0
+            ? 0
+            : Math.min(
+                1, slowStartShare + seconds / (FEEDBACK_DELAYS_TO_SLOW_START * feedbackSeconds));
+    // A large view shows an overload only after seconds, so its slow start is slower.
+    double slowStartGain =
+        SLOW_START_GAIN
+            * Math.pow(slowStartShare * idleShare * MIN_TARGET_SECONDS / targetSeconds, 2)
+            / feedbackSeconds;
+    double loopSeconds = feedbackSeconds + targetSeconds;
+    double integralGain =
+        INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
+    integratedRate =
+        Math.min(
+            integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
+            Math.max(initialRate, MAX_RATE_TO_PEAK * peakRate));
+    integratedRate = Math.max(integratedRate, Math.max(MIN_WORK_PER_SECOND, minimumRate));
+    workPerSecond =
+        Math.max(minimumRate, integratedRate * loopSeconds / (loopSeconds + lagSeconds));
+  }
+
+  double getWorkPerSecond() {
+    return workPerSecond;
+  }
+
+  long getTargetLagMicros() {
+    return (long) (targetSeconds * SECOND);
+  }
+}

@@ -1,0 +1,11 @@
+package io.meridel.wire.peer;
+
+/**
+ * The signals that set the rate of a merge, of a server, a site or a view.
+ *
+ * @param lagMillis the lag of live messages at the subscribers, above its level before the merge
+ * @param congestionPercent the mean delay of live traffic, where admission throttles at 100
+ */
+public record MergeLoad(int lagMillis, int congestionPercent) {
+  public static final MergeLoad IDLE = new MergeLoad(0, 0);
+}
