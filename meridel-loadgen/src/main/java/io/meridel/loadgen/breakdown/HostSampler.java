@@ -121,7 +121,9 @@ public final class HostSampler implements AutoCloseable {
     status
         .path("admission")
         .forEachEntry((name, value) -> gauges.put(Sample.ADMISSION_PREFIX + name, value.asLong()));
-    status.path("merge").forEachEntry((name, value) -> gauges.put(Sample.MERGE_PREFIX + name, value.asLong()));
+    status
+        .path("merge")
+        .forEachEntry((name, value) -> gauges.put(Sample.MERGE_PREFIX + name, value.asLong()));
     counters.put(Sample.CYCLE_COUNT, status.at("/process/cycleCount").asLong());
     gauges.put(Sample.VIEW_SIZE, (long) status.at("/view/members").size());
     gauges.put(Sample.EJECTED, status.at("/admission/ejected").asLong());

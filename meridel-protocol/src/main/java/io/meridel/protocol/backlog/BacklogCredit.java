@@ -81,7 +81,11 @@ final class BacklogCredit {
    * @param mergeBytesPerSecond the rate at which backlog may be delivered
    */
   void tick(
-      long elapsedMicros, boolean requesting, long roundTripMicros, double growthBytesPerSecond, double mergeBytesPerSecond) {
+      long elapsedMicros,
+      boolean requesting,
+      long roundTripMicros,
+      double growthBytesPerSecond,
+      double mergeBytesPerSecond) {
     this.roundTripMicros = roundTripMicros;
     this.growthBytesPerSecond = growthBytesPerSecond;
     // A window arrives in a burst once in each round trip.
@@ -107,7 +111,9 @@ final class BacklogCredit {
         Math.max(
             MIN_LEAD_BYTES,
             Math.min(
-                leadBytes + computeBytes(TRANSFER_TO_MERGE_RATE * rate, elapsedMicros) - deliveredBytes,
+                leadBytes
+                    + computeBytes(TRANSFER_TO_MERGE_RATE * rate, elapsedMicros)
+                    - deliveredBytes,
                 computeBytes(Math.max(rate, peakDeliveredBytesPerSecond), MAX_LEAD_MICROS)));
     deliveredBytes = 0;
   }

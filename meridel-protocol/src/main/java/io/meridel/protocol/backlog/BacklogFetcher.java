@@ -176,7 +176,12 @@ final class BacklogFetcher {
     }
     services
         .credit()
-        .tick(elapsedMicros, !services.requests().isEmpty(), roundTripMicros, growthBytesPerSecond, context.getLoad().getMergeBytesPerSecond());
+        .tick(
+            elapsedMicros,
+            !services.requests().isEmpty(),
+            roundTripMicros,
+            growthBytesPerSecond,
+            context.getLoad().getMergeBytesPerSecond());
     services.selector().setGrowth(growthBySite);
     services.detours().setSourceSites(sourceSites);
     waitingBacklogs.clear();

@@ -23,6 +23,7 @@ final class BacklogDemand {
     boolean recorded;
     long sampledKnown;
     double sampledGrowth;
+    double messagesPerSecond;
   }
 
   private final Map<StreamState, StreamDemand> demandsByStream = new LinkedHashMap<>();
@@ -68,8 +69,13 @@ final class BacklogDemand {
       StreamDemand demand = entry.getValue();
       double workPerMessage = demand.recentWork / demand.recentMessageCount;
       double growth = Math.max(0, stream.getKnown() - demand.sampledKnown) / seconds;
-      // News of a backlog looks like the growth of one sample, so the lower of two counts.
-      growthPerSecond += workPerMessage * Math.min(growth, demand.sampledGrowth);
+      // News of a backlog looks like the growth of one sample, so the previous one bounds it.
+      double boundedGrowth = Math.min(growth, 2 * demand.sampledGrowth);
+      demand.messagesPerSecond =
+          demand.messagesPerSecond == 0
+              ? boundedGrowth
+              : (demand.messagesPerSecond + boundedGrowth) / 2;
+      growthPerSecond += workPerMessage * demand.messagesPerSecond;
       remainingWork += workPerMessage * Math.max(0, stream.getKnown() - stream.getDelivered());
       demand.sampledGrowth = growth;
       demand.sampledKnown = stream.getKnown();

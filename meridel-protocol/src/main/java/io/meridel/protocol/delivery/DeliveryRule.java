@@ -82,7 +82,9 @@ public final class DeliveryRule {
     this.budget = budget;
   }
 
-  /** Sets the prefixes of {@code stream} that the view has granted, and that a member has delivered. */
+  /**
+   * Sets the prefixes of {@code stream} that the view has granted, and that a member has delivered.
+   */
   public void setViewGrant(long stream, long granted, long delivered) {
     streams.get(stream).setViewPrefixes(granted, delivered);
   }

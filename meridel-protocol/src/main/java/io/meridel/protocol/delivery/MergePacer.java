@@ -23,6 +23,7 @@ public final class MergePacer {
   private static final long MERGE_DEADLINE_MICROS = 8 * 60 * SECOND;
   private static final long MIN_REMAINING_MICROS = 10 * SECOND;
   private static final long MERGE_END_TIMEOUT_MICROS = 10 * SECOND;
+  private static final long SAMPLE_INTERVAL_MICROS = SECOND / 2;
   private static final long LOG_INTERVAL_MICROS = 5 * SECOND;
 
   /** A blocked stream is examined once in a tick. */
@@ -117,7 +118,7 @@ public final class MergePacer {
     MergeLoad ownLoad = measureLoad(merging, seconds);
     followedLoad = memberCount > 1 ? load.getViewMergeLoad() : ownLoad;
     liveWorkPerSecond += (liveWork - liveWorkPerSecond * seconds) / LIVE_RATE_SECONDS;
-    if (context.getAge(sampledAt) >= SECOND) {
+    if (context.getAge(sampledAt) >= SAMPLE_INTERVAL_MICROS) {
       demand.sampleStreams((double) context.getAge(sampledAt) / SECOND, this::isForeign);
       sampledAt = context.getNow();
     }

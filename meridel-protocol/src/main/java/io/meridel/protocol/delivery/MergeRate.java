@@ -4,6 +4,7 @@ import static io.meridel.protocol.runtime.Context.MILLISECOND;
 import static io.meridel.protocol.runtime.Context.SECOND;
 
 import io.meridel.wire.peer.MergeLoad;
+import java.util.ArrayDeque;
 
 /**
  * The work a second at which a view delivers backlog. Lag is the integral of the excess rate, so
@@ -30,21 +31,29 @@ final class MergeRate {
   private static final double INTEGRAL_GAIN = 0.3;
 
   /** The logarithm of a small view's growth in one feedback delay, while it has no lag. */
-  private static final double SLOW_START_GAIN = 0.8;
+  private static final double SLOW_START_GAIN = 0.5;
 
   /** After a lag the slow start returns gradually, since it would oscillate near the capacity. */
   private static final double FEEDBACK_DELAYS_TO_SLOW_START = 12;
 
-  /** An unused rate is unproven, and would cause a burst when another limit is lifted. */
-  private static final double MAX_RATE_TO_PEAK = 2;
+  /**
+   * The rate exceeds what the subscribers have processed only while they have no lag, and by at
+   * most this part. That bounds the overshoot of the slow start, and the burst after another limit.
+   */
+  private static final double MAX_UNPROVEN_SHARE = 1;
 
   /** A shorter pause of the merge keeps most of the rate. */
   private static final double PEAK_SECONDS = 5;
 
   /** What a view with no live traffic delivers before the first feedback. */
-  private static final double INITIAL_WORK = 512 << 10;
+  private static final double INITIAL_WORK = 256 << 10;
 
   private static final double MIN_WORK_PER_SECOND = 64 << 10;
+
+  private record Delivery(double timeSeconds, double work) {}
+
+  /** The deliveries that the subscribers have not reached. */
+  private final ArrayDeque<Delivery> queuedDeliveries = new ArrayDeque<>();
 
   private double feedbackSeconds = 1;
   private double targetSeconds = MIN_TARGET_SECONDS;
@@ -54,7 +63,9 @@ final class MergeRate {
 
   private double initialRate = MIN_WORK_PER_SECOND;
   private double workPerSecond = MIN_WORK_PER_SECOND;
-  private double usedRate;
+  private double queuedWork;
+  private double processedRate;
+  private double nowSeconds;
   private double peakRate;
   private double slowStartShare;
 
@@ -78,19 +89,19 @@ final class MergeRate {
     initialRate = Math.max(INITIAL_WORK / feedbackSeconds, liveWorkPerSecond);
     integratedRate = initialRate;
     workPerSecond = initialRate;
-    usedRate = 0;
-    peakRate = 0;
+    queuedDeliveries.clear();
+    queuedWork = 0;
+    processedRate = 0;
+    peakRate = initialRate / 2;
     slowStartShare = 1;
   }
 
   /** Takes the {@code deliveredWork} of the last {@code seconds}. */
   void update(MergeLoad load, double deliveredWork, double minimumRate, double seconds) {
-    usedRate += (deliveredWork / seconds - usedRate) * -Math.expm1(-2 * seconds / feedbackSeconds);
-    peakRate = Math.max(usedRate, peakRate * (1 - seconds / PEAK_SECONDS));
-    double lagSeconds =
-        Math.max(
-            (double) load.lagMillis() * MILLISECOND / SECOND,
-            targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT);
+    double measuredLagSeconds = (double) load.lagMillis() * MILLISECOND / SECOND;
+    updatePeakRate(deliveredWork, measuredLagSeconds, seconds);
+    double congestionSeconds = targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
+    double lagSeconds = Math.max(measuredLagSeconds, congestionSeconds);
     double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
     slowStartShare =
         idleShare == 0
@@ -105,13 +116,20 @@ final class MergeRate {
     double loopSeconds = feedbackSeconds + targetSeconds;
     double integralGain =
         INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
+    double maxRate =
+        peakRate * (1 + targetSeconds / loopSeconds) * (1 + MAX_UNPROVEN_SHARE * idleShare);
     integratedRate =
         Math.min(
             integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
-            Math.max(initialRate, MAX_RATE_TO_PEAK * peakRate));
+            Math.max(initialRate * idleShare, maxRate));
     integratedRate = Math.max(integratedRate, Math.max(MIN_WORK_PER_SECOND, minimumRate));
+    double windowWork = integratedRate * loopSeconds;
     workPerSecond =
-        Math.max(minimumRate, integratedRate * loopSeconds / (loopSeconds + lagSeconds));
+        Math.max(
+            minimumRate,
+            Math.min(
+                (windowWork - queuedWork) / (loopSeconds - feedbackSeconds / 2),
+                windowWork / (loopSeconds + congestionSeconds)));
   }
 
   double getWorkPerSecond() {
@@ -120,5 +138,22 @@ final class MergeRate {
 
   long getTargetLagMicros() {
     return (long) (targetSeconds * SECOND);
+  }
+
+  private void updatePeakRate(double deliveredWork, double lagSeconds, double seconds) {
+    nowSeconds += seconds;
+    if (deliveredWork > 0) {
+      queuedDeliveries.add(new Delivery(nowSeconds, deliveredWork));
+    }
+    double processedUntil = nowSeconds - lagSeconds - feedbackSeconds / 2;
+    double processedWork = 0;
+    while (!queuedDeliveries.isEmpty()
+        && queuedDeliveries.element().timeSeconds() < processedUntil) {
+      processedWork += queuedDeliveries.remove().work();
+    }
+    queuedWork += deliveredWork - processedWork;
+    processedRate +=
+        (processedWork / seconds - processedRate) * -Math.expm1(-2 * seconds / feedbackSeconds);
+    peakRate = Math.max(processedRate, peakRate * (1 - seconds / PEAK_SECONDS));
   }
 }

@@ -2,6 +2,8 @@ package io.meridel.protocol.membership;
 
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.progress.MergeLoadSelector;
+import io.meridel.protocol.progress.PacingQuantile;
 import io.meridel.protocol.progress.PeerReports;
 import io.meridel.protocol.progress.ProgressAggregator;
 import io.meridel.protocol.progress.ProgressTable;
@@ -14,10 +16,8 @@ import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.Announcement;
 import io.meridel.wire.peer.GrantBasis;
 import io.meridel.wire.peer.LoadReport;
-import io.meridel.wire.peer.MergeLoad;
-import io.meridel.protocol.progress.MergeLoadSelector;
-import io.meridel.protocol.progress.PacingQuantile;
 import io.meridel.wire.peer.MembershipFrame;
+import io.meridel.wire.peer.MergeLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -103,7 +103,8 @@ final class LeaderReporter {
           new ProgressAggregator.Source(
               follower.getId(),
               table,
-              inSync.contains(follower) && isPacing(follower.getId(), reports.getSummary(follower).load().grantBasis()),
+              inSync.contains(follower)
+                  && isPacing(follower.getId(), reports.getSummary(follower).load().grantBasis()),
               1));
     }
     List<ProgressAggregator.Source> groups = new ArrayList<>();
@@ -114,7 +115,8 @@ final class LeaderReporter {
             new ProgressAggregator.Source(
                 group,
                 overlay.getReplica(group).getTable(),
-                overlay.getInSyncGroups().contains(group) && progress.load().grantBasis() != GrantBasis.BLOCKED,
+                overlay.getInSyncGroups().contains(group)
+                    && progress.load().grantBasis() != GrantBasis.BLOCKED,
                 countMembers(group)));
       }
     }
@@ -135,7 +137,8 @@ final class LeaderReporter {
                 .map(Announcement.Progress::load)
                 .toList(),
             siteLoad,
-            Ids.hashName(context.getSelf().site()), selectViewLoad());
+            Ids.hashName(context.getSelf().site()),
+            selectViewLoad());
     for (Peer peer : links.getLiveSitePeers()) {
       sender.sendReport(
           peer,

@@ -226,7 +226,8 @@ public final class ProgressExchange {
         slowSources,
         toCoarseMillis(context.getLoad().getSubscriberLagMicros()),
         context.getLoad().getOwnProducerRate(),
-        context.getLoad().getGrantBasis(), context.getLoad().getOwnMergeLoad());
+        context.getLoad().getGrantBasis(),
+        context.getLoad().getOwnMergeLoad());
   }
 
   private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros, long standingLagMicros) {
@@ -275,8 +276,7 @@ public final class ProgressExchange {
       componentTable = reports.getTable(leader);
     }
     aggregator.updateAsFollower(
-        new ProgressAggregator.Source(
-            Ids.NONE, componentTable, view.getMembers().size() > 1, 1),
+        new ProgressAggregator.Source(Ids.NONE, componentTable, view.getMembers().size() > 1, 1),
         election.findLeaderReport() != null,
         links.getState(context.getSelfId()).ready());
   }

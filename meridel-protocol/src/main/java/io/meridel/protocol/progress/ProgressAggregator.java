@@ -39,8 +39,7 @@ public final class ProgressAggregator {
   }
 
   /** The table of the server or group {@code id}, and whether its grants count. */
-  public record Source(
-      long id, ProgressTable table, boolean granting, int serverCount) {}
+  public record Source(long id, ProgressTable table, boolean granting, int serverCount) {}
 
   /** What all of {@code servers} have delivered. A row is tracked if one of them tracks it. */
   public record Minimum(List<Long> servers, ProgressTable table) {}
@@ -206,7 +205,11 @@ public final class ProgressAggregator {
         ProgressRow row = other.table().get(stream);
         aggregate.add(row);
         addGrant(sites, row, other.granting(), other.serverCount());
-        addGrant(connectedSites, row, other.granting() || grantHold.isNewGroup(other.table()), other.serverCount());
+        addGrant(
+            connectedSites,
+            row,
+            other.granting() || grantHold.isNewGroup(other.table()),
+            other.serverCount());
         viewDelivered = Math.max(viewDelivered, other.granting() ? row.delivered() : 0);
       }
       ProgressRow component =
@@ -318,12 +321,16 @@ public final class ProgressAggregator {
 
   private void applyGrant(ProgressRow own, long granted, long delivered) {
     dataPlane.setViewGrant(
-        own.stream(), granted > own.delivered() ? granted : 0, delivered > own.delivered() ? delivered : 0);
+        own.stream(),
+        granted > own.delivered() ? granted : 0,
+        delivered > own.delivered() ? delivered : 0);
   }
 
   /** A skipped site still bounds the grant to what has crossed its links. */
-  private static void addGrant(PacingQuantile grants, ProgressRow row, boolean granting, int serverCount) {
-    grants.addSource(row.getGranted(), row.getAvailable(), granting, GrantBasis.NO_SUBSCRIBER, serverCount);
+  private static void addGrant(
+      PacingQuantile grants, ProgressRow row, boolean granting, int serverCount) {
+    grants.addSource(
+        row.getGranted(), row.getAvailable(), granting, GrantBasis.NO_SUBSCRIBER, serverCount);
   }
 
   /** The combination of one stream's rows. */

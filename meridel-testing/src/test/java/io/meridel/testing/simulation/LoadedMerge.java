@@ -351,6 +351,11 @@ final class LoadedMerge {
                     / POLL_INTERVAL_MICROS),
         listQuantiles(HostKind.NORMAL, host -> host.server.getNode().getViewMembers().size()),
         computeMeanWaitMillis(),
-        streamHosts(HostKind.NORMAL).min(Comparator.comparingLong(Host::getDeliveredCount)).orElseThrow().getParts().deliverer.createMergeStatus());
+        streamHosts(HostKind.NORMAL)
+            .min(Comparator.comparingLong(Host::getDeliveredCount))
+            .orElseThrow()
+            .getParts()
+            .deliverer
+            .createMergeStatus());
   }
 }

@@ -20,7 +20,8 @@ public record LoadReport(
     GrantBasis grantBasis,
     MergeLoad mergeLoad) {
   public static final LoadReport IDLE =
-      new LoadReport(new Lags(0, 0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER, MergeLoad.IDLE);
+      new LoadReport(
+          new Lags(0, 0, 0, 0, 0), List.of(), 0, 0, GrantBasis.NO_SUBSCRIBER, MergeLoad.IDLE);
 
   /**
    * The delays of the live messages from a set of sites.
@@ -50,7 +51,8 @@ public record LoadReport(
             .toList(),
         selectCommon(servers, LoadReport::subscriberLagMillis),
         selectHighest(servers, LoadReport::producerRate, 1),
-        GrantBasis.aggregate(servers.stream().map(LoadReport::grantBasis).toList()), mergeLoad);
+        GrantBasis.aggregate(servers.stream().map(LoadReport::grantBasis).toList()),
+        mergeLoad);
   }
 
   /**
@@ -75,7 +77,8 @@ public record LoadReport(
         List.of(),
         selectHighest(sites, LoadReport::subscriberLagMillis, Math.max(1, (sites.size() + 1) / 2)),
         selectHighest(sites, LoadReport::producerRate, 1),
-        GrantBasis.NO_SUBSCRIBER, mergeLoad);
+        GrantBasis.NO_SUBSCRIBER,
+        mergeLoad);
   }
 
   /** Returns the delivery lag of the slowest source. */
