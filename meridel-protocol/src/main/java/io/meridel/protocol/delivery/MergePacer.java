@@ -30,18 +30,18 @@ public final class MergePacer {
   private static final double BURST_SECONDS = 3.0 * Links.TICK_INTERVAL / SECOND;
 
   private static final double MAX_DEBT_SECONDS = 1;
-  private static final long MAX_BASELINE_LAG_MICROS = 300 * MILLISECOND;
-
-  /** The baseline rises faster than it falls, and so settles near the peaks of the lag. */
-  private static final double BASELINE_RISE_SECONDS = 0.3;
-
-  private static final double BASELINE_FALL_SECONDS = 2;
   private static final double LIVE_RATE_SECONDS = 1;
 
   /** Peaks of the congestion occur at any rate, so the rate follows its mean. */
   private static final double MEAN_CONGESTION_SECONDS = 0.4;
 
   private static final double MAX_CONGESTION_RATIO = 3;
+
+  /**
+   * A server that trails the merge of its view delivers live messages late. This many target lags of
+   * that count as a congestion of 100%.
+   */
+  private static final double DELIVERY_LAG_TARGET_COUNT = 3;
 
   /** Smaller changes of the load cause no report. */
   private static final int LOAD_RESOLUTION = 5;
@@ -51,6 +51,8 @@ public final class MergePacer {
   private final CurrentView view;
   private final MergeRate rate = new MergeRate();
   private final BacklogDemand demand = new BacklogDemand();
+  private final LagBaseline subscriberBaseline = new LagBaseline();
+  private final LagBaseline deliveryBaseline = new LagBaseline();
   private MergeLoad followedLoad = MergeLoad.IDLE;
 
   /** Negative after a batch that exceeded it, or that needed none. */
@@ -60,7 +62,6 @@ public final class MergePacer {
   private double liveWork;
   private double liveWorkPerSecond;
   private double minimumRate;
-  private double baselineLagMicros;
   private double meanCongestionRatio;
   private long sampledAt;
   private long updatedAt;
@@ -149,28 +150,27 @@ public final class MergePacer {
         load.getOwnMergeLoad().congestionPercent());
   }
 
-  /** The lag outside a merge is the baseline, which no slower merge could remove. */
   private MergeLoad measureLoad(boolean merging, double seconds) {
     // A large view always has a subscriber that is recovering, so it waits for none.
     long episodeLagMicros =
         view.getMembers().size() <= MergeRate.SMALL_VIEW_SIZE
-            ? (long) baselineLagMicros + rate.getTargetLagMicros()
+            ? subscriberBaseline.getMicros() + rate.getTargetLagMicros()
             : Long.MAX_VALUE;
-    long lagMicros =
-        Math.max(0, subscriptions.measureLiveLag(mergeStartedAt, episodeLagMicros))
-            + context.getLoad().getDeliveryLagMicros();
+    long subscriberLagMicros = subscriptions.measureLiveLag(mergeStartedAt, episodeLagMicros);
+    long deliveryLagMicros = context.getLoad().getDeliveryLagMicros();
     double congestionRatio =
-        Math.clamp(context.getLoad().getCongestionRatio(), 0, MAX_CONGESTION_RATIO);
+        Math.max(
+            context.getLoad().getCongestionRatio(),
+            (deliveryLagMicros - deliveryBaseline.getMicros()) / (DELIVERY_LAG_TARGET_COUNT * rate.getTargetLagMicros()));
     meanCongestionRatio +=
-        (congestionRatio - meanCongestionRatio) * seconds / MEAN_CONGESTION_SECONDS;
+        (Math.clamp(congestionRatio, 0, MAX_CONGESTION_RATIO) - meanCongestionRatio) * seconds / MEAN_CONGESTION_SECONDS;
     if (!merging) {
-      double change = Math.min(lagMicros, MAX_BASELINE_LAG_MICROS) - baselineLagMicros;
-      baselineLagMicros +=
-          change * seconds / (change > 0 ? BASELINE_RISE_SECONDS : BASELINE_FALL_SECONDS);
+      subscriberBaseline.addSample(subscriberLagMicros, seconds);
+      deliveryBaseline.addSample(deliveryLagMicros, seconds);
       return MergeLoad.IDLE;
     }
     return new MergeLoad(
-        roundLoad((lagMicros - baselineLagMicros) / MILLISECOND),
+        roundLoad((double) (subscriberLagMicros - subscriberBaseline.getMicros()) / MILLISECOND),
         roundLoad(100 * meanCongestionRatio));
   }
 

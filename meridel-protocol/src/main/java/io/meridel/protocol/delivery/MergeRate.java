@@ -31,7 +31,10 @@ final class MergeRate {
   private static final double INTEGRAL_GAIN = 0.3;
 
   /** The logarithm of a small view's growth in one feedback delay, while it has no lag. */
-  private static final double SLOW_START_GAIN = 0.5;
+  private static final double SLOW_START_GAIN = 0.9;
+
+  /** A shorter lag above the target is a pause of a host, which occurs at any rate. */
+  private static final double FEEDBACK_DELAYS_TO_END_SLOW_START = 3;
 
   /** After a lag the slow start returns gradually, since it would oscillate near the capacity. */
   private static final double FEEDBACK_DELAYS_TO_SLOW_START = 12;
@@ -103,11 +106,8 @@ final class MergeRate {
     double congestionSeconds = targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
     double lagSeconds = Math.max(measuredLagSeconds, congestionSeconds);
     double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
-    slowStartShare =
-        idleShare == 0
-            ? 0
-            : Math.min(
-                1, slowStartShare + seconds / (FEEDBACK_DELAYS_TO_SLOW_START * feedbackSeconds));
+    double shareChange = idleShare > 0 ? 1 / FEEDBACK_DELAYS_TO_SLOW_START : -1 / FEEDBACK_DELAYS_TO_END_SLOW_START;
+    slowStartShare = Math.clamp(slowStartShare + shareChange * seconds / feedbackSeconds, 0, 1);
     // A large view shows an overload only after seconds, so its slow start is slower.
     double slowStartGain =
         SLOW_START_GAIN
