@@ -18,6 +18,7 @@ final class DeliveryWindow {
   private final TreeMap<Long, Long> admittedBytesByTime = new TreeMap<>();
   private final TreeMap<Long, Long> deliveredBytesByTime = new TreeMap<>();
   private long admittedBytes;
+  private long deliveredRate;
   private long maxAdmittedBytes = Long.MAX_VALUE;
 
   DeliveryWindow(long targetLagMicros) {
@@ -26,6 +27,11 @@ final class DeliveryWindow {
 
   void addBytes(int byteCount) {
     admittedBytes += byteCount;
+  }
+
+  /** Returns the bytes that were delivered in the last second. */
+  long getDeliveredRate() {
+    return deliveredRate;
   }
 
   boolean isOpen() {
@@ -42,10 +48,8 @@ final class DeliveryWindow {
         admittedBytesByTime.tailMap(now - Math.max(0, lagMicros)).firstEntry().getValue();
     deliveredBytesByTime.put(now, deliveredBytes);
     deliveredBytesByTime.headMap(now - SECOND).clear();
-    double bytesPerSecond =
-        Math.max(
-            minBytesPerSecond,
-            (double) (deliveredBytes - deliveredBytesByTime.firstEntry().getValue()));
+    deliveredRate = deliveredBytes - deliveredBytesByTime.firstEntry().getValue();
+    double bytesPerSecond = Math.max(minBytesPerSecond, (double) deliveredRate);
     maxAdmittedBytes =
         lagMicros <= targetLagMicros
             ? Long.MAX_VALUE

@@ -33,6 +33,10 @@ final class RateController {
 
   private double limit;
   private long delayMicros;
+
+  /** The highest rate that the view delivered during the last congestion. */
+  private double congestedRate;
+
   private long microsSinceCongestion = Integer.MAX_VALUE;
 
   /** For how long the delay has been near 0. */
@@ -43,9 +47,10 @@ final class RateController {
    *
    * @param propagationMicros the age of the delay that other servers report
    * @param usedRate the bytes a second that this server must be ready to admit
+   * @param deliveredRate the admitted bytes a second that the view has delivered
    * @param initialRate the limit of a server that has admitted nothing
    */
-  record Sample(long delayMicros, long propagationMicros, double usedRate, double initialRate) {}
+  record Sample(long delayMicros, long propagationMicros, double usedRate, double deliveredRate, double initialRate) {}
 
   double getLimit() {
     return limit;
@@ -78,6 +83,9 @@ final class RateController {
     }
     // A pause of this process is one sample, however long it was.
     double step = Math.min(1, (double) elapsedMicros / feedbackMicros);
+    if (error < 0) {
+      congestedRate = Math.max(microsSinceCongestion > 0 ? 0 : congestedRate, sample.deliveredRate());
+    }
     microsSinceCongestion = error < 0 ? 0 : microsSinceCongestion + elapsedMicros;
     idleMicros = delayMicros > TARGET_DELAY_MICROS / 5 ? 0 : idleMicros + elapsedMicros;
     if (error < 0) {
@@ -89,9 +97,10 @@ final class RateController {
     } else if (integratedLimit < ceiling) {
       // Slow start: the second term dominates while there is almost no queue.
       // After a congestion the limit is near the capacity, so slow start returns gradually. A queue
-      // that stays empty shows that the congestion was a stall.
+      // that stays empty shows that the congestion was a stall, up to the rate delivered in it.
+      long provenIdleMicros = integratedLimit < congestedRate ? idleMicros : 0;
       double quietShare =
-          Math.min(1, Math.max(microsSinceCongestion / 6.0, idleMicros / 2.0) / feedbackMicros);
+          Math.min(1, Math.max(microsSinceCongestion / 6.0, provenIdleMicros / 2.0) / feedbackMicros);
       double slowStartGain =
           quietShare * quietShare * (1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2));
       double idleShare = 1 - (double) delayMicros / TARGET_DELAY_MICROS;

@@ -77,6 +77,7 @@ class RateControllerTest {
               reportedIndex < 0 ? 0 : delaysMicros.get(reportedIndex),
               propagationMillis * MILLISECOND,
               admittedRate,
+              Math.min(admittedRate, capacity),
               INITIAL_RATE),
           STEP_MICROS);
       double rate = Math.min(offeredRate, controller.getLimit());

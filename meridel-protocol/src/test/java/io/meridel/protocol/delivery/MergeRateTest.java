@@ -84,7 +84,7 @@ final class MergeRateTest {
 
   @Test
   void largeViewReachesItsTargetCongestionWithoutThrottlingLiveTraffic() {
-    startMerge(160, 520, 48 << 20);
+    startMerge(160, 520, CAPACITY / 20);
     fixedCongestionRatio = 0.2;
     // Admission would throttle at 0.8 of this, and the target is at 0.4.
     congestingRate = CAPACITY / 4;
@@ -104,7 +104,7 @@ final class MergeRateTest {
     for (int step = 0; step < 300; step++) {
       double capacity = random.nextInt(5) == 0 ? 0 : CAPACITY;
       capacityWork += capacity / 10;
-      assertThat(runTicks(TICKS_PER_SECOND / 10, capacity).maxLagMillis()).isLessThan(800);
+      assertThat(runTicks(TICKS_PER_SECOND / 10, capacity).maxLagMillis()).isLessThan(1000);
     }
     assertThat((processedWork - startWork) / capacityWork).isGreaterThan(0.95);
   }

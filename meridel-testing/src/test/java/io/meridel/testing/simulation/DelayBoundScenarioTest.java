@@ -116,9 +116,6 @@ class DelayBoundScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "time-5",
-      message = "timeout after 3000 ms waiting until .* deliver message 41")
   void chainOfHeldMessagesIsDeliveredPromptlyAfterTheHeal() {
     Scenario scenario = new Scenario(2, 2);
     Runnable heal = scenario.isolate(scenario.simulation.getSite(2));
