@@ -145,7 +145,11 @@ public final class AdmissionControl {
             Math.min(rawDelayMicros, RateController.TARGET_DELAY_MICROS * 2 / 3));
     controller.update(
         new RateController.Sample(
-            delayMicros, computePropagationMicros(), computeUsedRate(), deliveryWindow.getDeliveredRate(), computeInitialRate()),
+            delayMicros,
+            computePropagationMicros(),
+            computeUsedRate(),
+            deliveryWindow.getDeliveredRate(),
+            computeInitialRate()),
         elapsedMicros);
     deliveryWindow.update(
         context.getNow(),

@@ -50,7 +50,12 @@ final class RateController {
    * @param deliveredRate the admitted bytes a second that the view has delivered
    * @param initialRate the limit of a server that has admitted nothing
    */
-  record Sample(long delayMicros, long propagationMicros, double usedRate, double deliveredRate, double initialRate) {}
+  record Sample(
+      long delayMicros,
+      long propagationMicros,
+      double usedRate,
+      double deliveredRate,
+      double initialRate) {}
 
   double getLimit() {
     return limit;
@@ -84,7 +89,8 @@ final class RateController {
     // A pause of this process is one sample, however long it was.
     double step = Math.min(1, (double) elapsedMicros / feedbackMicros);
     if (error < 0) {
-      congestedRate = Math.max(microsSinceCongestion > 0 ? 0 : congestedRate, sample.deliveredRate());
+      congestedRate =
+          Math.max(microsSinceCongestion > 0 ? 0 : congestedRate, sample.deliveredRate());
     }
     microsSinceCongestion = error < 0 ? 0 : microsSinceCongestion + elapsedMicros;
     idleMicros = delayMicros > TARGET_DELAY_MICROS / 5 ? 0 : idleMicros + elapsedMicros;
@@ -100,7 +106,8 @@ final class RateController {
       // that stays empty shows that the congestion was a stall, up to the rate delivered in it.
       long provenIdleMicros = integratedLimit < congestedRate ? idleMicros : 0;
       double quietShare =
-          Math.min(1, Math.max(microsSinceCongestion / 6.0, provenIdleMicros / 2.0) / feedbackMicros);
+          Math.min(
+              1, Math.max(microsSinceCongestion / 6.0, provenIdleMicros / 2.0) / feedbackMicros);
       double slowStartGain =
           quietShare * quietShare * (1 + 2 * Math.pow(TARGET_DELAY_MICROS / feedbackMicros, 2));
       double idleShare = 1 - (double) delayMicros / TARGET_DELAY_MICROS;

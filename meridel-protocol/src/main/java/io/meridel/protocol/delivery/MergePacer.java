@@ -38,8 +38,8 @@ public final class MergePacer {
   private static final double MAX_CONGESTION_RATIO = 3;
 
   /**
-   * A server that trails the merge of its view delivers live messages late. This many target lags of
-   * that count as a congestion of 100%.
+   * A server that trails the merge of its view delivers live messages late. This many target lags
+   * of that count as a congestion of 100%.
    */
   private static final double DELIVERY_LAG_TARGET_COUNT = 3;
 
@@ -161,9 +161,12 @@ public final class MergePacer {
     double congestionRatio =
         Math.max(
             context.getLoad().getCongestionRatio(),
-            (deliveryLagMicros - deliveryBaseline.getMicros()) / (DELIVERY_LAG_TARGET_COUNT * rate.getTargetLagMicros()));
+            (deliveryLagMicros - deliveryBaseline.getMicros())
+                / (DELIVERY_LAG_TARGET_COUNT * rate.getTargetLagMicros()));
     meanCongestionRatio +=
-        (Math.clamp(congestionRatio, 0, MAX_CONGESTION_RATIO) - meanCongestionRatio) * seconds / MEAN_CONGESTION_SECONDS;
+        (Math.clamp(congestionRatio, 0, MAX_CONGESTION_RATIO) - meanCongestionRatio)
+            * seconds
+            / MEAN_CONGESTION_SECONDS;
     if (!merging) {
       subscriberBaseline.addSample(subscriberLagMicros, seconds);
       deliveryBaseline.addSample(deliveryLagMicros, seconds);

@@ -28,7 +28,7 @@ final class MergeRate {
   /** At this congestion the streams' growth no longer sets a minimum rate. */
   private static final double MAX_CONGESTION_PERCENT = 150;
 
-  private static final double INTEGRAL_GAIN = 0.3;
+  private static final double INTEGRAL_GAIN = 0.6;
 
   /** The logarithm of a small view's growth in one feedback delay, while it has no lag. */
   private static final double SLOW_START_GAIN = 0.9;
@@ -106,7 +106,8 @@ final class MergeRate {
     double congestionSeconds = targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
     double lagSeconds = Math.max(measuredLagSeconds, congestionSeconds);
     double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
-    double shareChange = idleShare > 0 ? 1 / FEEDBACK_DELAYS_TO_SLOW_START : -1 / FEEDBACK_DELAYS_TO_END_SLOW_START;
+    double shareChange =
+        idleShare > 0 ? 1 / FEEDBACK_DELAYS_TO_SLOW_START : -1 / FEEDBACK_DELAYS_TO_END_SLOW_START;
     slowStartShare = Math.clamp(slowStartShare + shareChange * seconds / feedbackSeconds, 0, 1);
     // A large view shows an overload only after seconds, so its slow start is slower.
     double slowStartGain =
@@ -122,7 +123,12 @@ final class MergeRate {
         Math.min(
             integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
             Math.max(initialRate * idleShare, maxRate));
-    integratedRate = Math.max(integratedRate, Math.max(MIN_WORK_PER_SECOND, minimumRate));
+    integratedRate =
+        Math.max(
+            integratedRate,
+            Math.max(
+                MIN_WORK_PER_SECOND,
+                minimumRate * (1 + Math.min(lagSeconds, targetSeconds) / loopSeconds)));
     double windowWork = integratedRate * loopSeconds;
     workPerSecond =
         Math.max(

@@ -3,7 +3,8 @@ package io.meridel.wire.peer;
 /**
  * The signals that set the rate of a merge, of a server, a site or a view.
  *
- * @param lagMillis the lag of the live subscribers behind their server, above its level before the merge
+ * @param lagMillis the lag of the live subscribers behind their server, above its level before the
+ *     merge
  * @param congestionPercent the mean delay of live traffic, where admission throttles at 100
  */
 public record MergeLoad(int lagMillis, int congestionPercent) {
