@@ -37,7 +37,7 @@ final class MergeRate {
   private static final double FEEDBACK_DELAYS_TO_END_SLOW_START = 3;
 
   /** After a lag the slow start returns gradually, since it would oscillate near the capacity. */
-  private static final double FEEDBACK_DELAYS_TO_SLOW_START = 12;
+  private static final double FEEDBACK_DELAYS_TO_SLOW_START = 20;
 
   /**
    * The rate exceeds what the subscribers have processed only while they have no lag, and by at
@@ -117,6 +117,10 @@ final class MergeRate {
     double loopSeconds = feedbackSeconds + targetSeconds;
     double integralGain =
         INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
+    if (integralGain < 0) {
+      // The window alone stops a merge whose subscribers pause, and a pause shows no capacity.
+      integralGain *= Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
+    }
     double maxRate =
         peakRate * (1 + targetSeconds / loopSeconds) * (1 + MAX_UNPROVEN_SHARE * idleShare);
     integratedRate =
