@@ -45,6 +45,8 @@ final class MergeRate {
    */
   private static final double MAX_UNPROVEN_SHARE = 1;
 
+  private static final double MIN_UNPROVEN_SHARE = 0.4;
+
   /** A shorter pause of the merge keeps most of the rate. */
   private static final double PEAK_SECONDS = 5;
 
@@ -121,18 +123,19 @@ final class MergeRate {
       // The window alone stops a merge whose subscribers pause, and a pause shows no capacity.
       integralGain *= Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
     }
+    double queueFactor = 1 + Math.min(lagSeconds, targetSeconds) / loopSeconds;
     double maxRate =
-        peakRate * (1 + targetSeconds / loopSeconds) * (1 + MAX_UNPROVEN_SHARE * idleShare);
+        peakRate * queueFactor * (1 + MAX_UNPROVEN_SHARE * idleShare * slowStartShare + MIN_UNPROVEN_SHARE * idleShare * (1 - slowStartShare));
     integratedRate =
         Math.min(
             integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
-            Math.max(initialRate * idleShare, maxRate));
+            Math.max(initialRate * idleShare * slowStartShare, maxRate));
     integratedRate =
         Math.max(
             integratedRate,
             Math.max(
                 MIN_WORK_PER_SECOND,
-                minimumRate * (1 + Math.min(lagSeconds, targetSeconds) / loopSeconds)));
+                minimumRate * queueFactor));
     double windowWork = integratedRate * loopSeconds;
     workPerSecond =
         Math.max(
