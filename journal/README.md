@@ -29,6 +29,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Subscribers and live latency in a merge](subscribers-in-a-merge.md)
 - [Nothing waits for the slowest](nothing-waits-for-the-slowest.md)
 - [Pacing under noise](pacing-under-noise.md)
+- [One rate for a view](one-rate-for-a-view.md)
 - [Fast subscribers keep their history](fast-subscribers-keep-their-history.md)
 - [Paced merges](paced-merges.md)
 - [Three limits for backlog](backlog-limits.md)

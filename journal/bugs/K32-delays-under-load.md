@@ -10,7 +10,7 @@ K32 to K37 were recorded by the developers, and K43 and K44 were found by indepe
 |---|---|---|
 | K32, K33 | Subscribers that resumed behind the head, or waited for a view change, paced merges | Fixed: [time-3](time-3-unrelated-lag-paces-merge.md) |
 | K32, K44 | A restart or a leader's failure in a merge; an overrun subscriber; refusals after 2 s | Fixed: liveness-2 to liveness-5, [K31](K31-short-overload-refuses.md). That these caused K44 is an inference. |
-| K32 | A chain of side streams takes one round of grants for each link | Open: [time-5](time-5-chain-of-side-streams.md) |
+| K32 | A chain of side streams takes one round of grants for each link | Fixed: [time-5](time-5-chain-of-side-streams.md) |
 | K32 | A slow subscriber paces the merge for all | Fixed by [quantiles](../nothing-waits-for-the-slowest.md): that subscriber is now the one that is late. |
 | K35 | In a trace of `fault-runs held`, the grant covered all that had arrived. The transfer of 60,000 messages took the time, on cores that were 10% idle. | Open; not traced further |
 | K43 | Unknown. On 8 cores its 2,000 publishers at 20,000 msg/s saturate the load generator before the heal, with 0.1.0 too (live p99 of 17 s). | Open |

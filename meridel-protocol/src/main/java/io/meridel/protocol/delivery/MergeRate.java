@@ -121,21 +121,22 @@ final class MergeRate {
         INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
     if (integralGain < 0) {
       // The window alone stops a merge whose subscribers pause, and a pause shows no capacity.
-      integralGain *= Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
+      integralGain *=
+          Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
     }
     double queueFactor = 1 + Math.min(lagSeconds, targetSeconds) / loopSeconds;
     double maxRate =
-        peakRate * queueFactor * (1 + MAX_UNPROVEN_SHARE * idleShare * slowStartShare + MIN_UNPROVEN_SHARE * idleShare * (1 - slowStartShare));
+        peakRate
+            * queueFactor
+            * (1
+                + MAX_UNPROVEN_SHARE * idleShare * slowStartShare
+                + MIN_UNPROVEN_SHARE * idleShare * (1 - slowStartShare));
     integratedRate =
         Math.min(
             integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
             Math.max(initialRate * idleShare * slowStartShare, maxRate));
     integratedRate =
-        Math.max(
-            integratedRate,
-            Math.max(
-                MIN_WORK_PER_SECOND,
-                minimumRate * queueFactor));
+        Math.max(integratedRate, Math.max(MIN_WORK_PER_SECOND, minimumRate * queueFactor));
     double windowWork = integratedRate * loopSeconds;
     workPerSecond =
         Math.max(

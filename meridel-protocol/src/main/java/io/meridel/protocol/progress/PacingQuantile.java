@@ -48,6 +48,16 @@ public final class PacingQuantile {
                 .toList()));
   }
 
+  /**
+   * Returns the limit that more than two thirds of the servers reach. The others deliver live
+   * messages late until they have the backlog that those depend on.
+   */
+  long selectLowerThirdLimit() {
+    candidates.sort(Comparator.comparingLong(Candidate::limit));
+    int skippedCount = (candidates.size() + excludedCount - 1) / 3;
+    return selectLimit(candidates, Math.max(0, skippedCount - excludedCount));
+  }
+
   long selectLowestLimit() {
     return candidates.stream().mapToLong(Candidate::limit).min().orElse(Frontier.MAX_SEQUENCE);
   }

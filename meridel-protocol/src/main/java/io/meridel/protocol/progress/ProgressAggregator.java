@@ -196,7 +196,7 @@ public final class ProgressAggregator {
           aggregate.toRow(
               own,
               context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)
-                  ? servers.selectSiteLimit()
+                  ? servers.selectLowerThirdLimit()
                   : servers.selectLowestLimit());
       PacingQuantile sites = new PacingQuantile();
       addGrant(sites, group, true, members.size());

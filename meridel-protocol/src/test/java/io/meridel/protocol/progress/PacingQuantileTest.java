@@ -15,9 +15,17 @@ final class PacingQuantileTest {
   private final PacingQuantile selector = new PacingQuantile();
 
   @Test
-  void siteGrantsTheMedianOfItsServers() {
+  void siteFollowsTheMedianOfItsServers() {
     addServers(ONE_SUBSCRIBER, LongStream.rangeClosed(1, 23).toArray());
     assertThat(selector.selectSiteLimit()).isEqualTo(12);
+  }
+
+  @Test
+  void lowerThirdSkipsNoServerOfThreeAndOneOfFour() {
+    addServers(NO_SUBSCRIBER, 10, 20, 30);
+    assertThat(selector.selectLowerThirdLimit()).isEqualTo(10);
+    addServers(NO_SUBSCRIBER, 40);
+    assertThat(selector.selectLowerThirdLimit()).isEqualTo(20);
   }
 
   @Test
