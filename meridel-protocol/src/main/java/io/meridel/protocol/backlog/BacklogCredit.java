@@ -114,7 +114,7 @@ final class BacklogCredit {
                 leadBytes
                     + computeBytes(TRANSFER_TO_MERGE_RATE * rate, elapsedMicros)
                     - deliveredBytes,
-                computeBytes(Math.max(rate, peakDeliveredBytesPerSecond), MAX_LEAD_MICROS)));
+                Math.max(rate, peakDeliveredBytesPerSecond) * MAX_LEAD_MICROS / SECOND));
     deliveredBytes = 0;
   }
 

@@ -21,7 +21,11 @@ final class LinkLimit {
   /** Covers the interval of the site peers' reports, so that those do not interrupt the pace. */
   private static final long MAX_USAGE_CREDIT_MICROS = 250 * MILLISECOND;
 
+  /** The answers to requests that preceded a change of the limit arrive within this time. */
+  private static final long CHANGE_DELAY_MICROS = 500 * MILLISECOND;
+
   private final Context context;
+  private long changedAt;
   private long bytesPerSecond = UNLIMITED;
   private long nextRequestAt;
 
@@ -43,6 +47,7 @@ final class LinkLimit {
   void setBytesPerSecond(long newBytesPerSecond) {
     if (newBytesPerSecond != bytesPerSecond) {
       bytesPerSecond = newBytesPerSecond;
+      changedAt = context.getNow();
       nextRequestAt = context.getNow();
       usedUntil = context.getNow();
     }
@@ -72,7 +77,9 @@ final class LinkLimit {
   }
 
   void recordUsage(long byteCount) {
-    usedUntil = addBytes(usedUntil, byteCount, MAX_USAGE_CREDIT_MICROS);
+    if (context.getAge(changedAt) >= CHANGE_DELAY_MICROS) {
+      usedUntil = addBytes(usedUntil, byteCount, MAX_USAGE_CREDIT_MICROS);
+    }
   }
 
   private long addBytes(long time, long byteCount, long maxCreditMicros) {

@@ -208,6 +208,6 @@ public final class MergePacer {
   }
 
   private static int roundLoad(double value) {
-    return (int) (Math.max(0, value) / LOAD_RESOLUTION) * LOAD_RESOLUTION;
+    return LOAD_RESOLUTION * (int) (Math.max(0, value) / LOAD_RESOLUTION);
   }
 }
