@@ -22,7 +22,7 @@ export interface ClientOptions {
 }
 
 export interface SubscriptionOptions {
-  /** `earliest`, `latest`, `state` or a cursor. */
+  /** `earliest`, `latest`, `state`, an ISO 8601 time or a cursor. */
   start: string;
   views?: boolean;
 }
@@ -78,7 +78,7 @@ export class Client {
       subscription.close();
       throw error;
     });
-    if (!["earliest", "latest", "state"].includes(options.start)) {
+    if (isCursor(options.start)) {
       this.#context.setToken(options.start, options.start);
     }
     return subscription;
@@ -135,6 +135,11 @@ export class Client {
       this.#context.replaceTokens(tokens, token);
     }
   }
+}
+
+/** A time has a colon, and a token has none. */
+function isCursor(start: string): boolean {
+  return !["earliest", "latest", "state"].includes(start) && !start.includes(":");
 }
 
 function createQuery(parameters: Record<string, string | string[]>): URLSearchParams {

@@ -27,6 +27,11 @@ MAX_CONTEXT_TOKEN_COUNT = 16
 Order = Literal["BEFORE", "AFTER", "EQUAL", "CONCURRENT"]
 
 
+def is_cursor(start: str) -> bool:
+    """A time has a colon, and a token has none."""
+    return start not in ("earliest", "latest", "state") and ":" not in start
+
+
 class Client:
     """Whatever a client has received or published precedes what it publishes next. Thread-safe."""
 
@@ -78,14 +83,14 @@ class Client:
     def subscribe(
         self, filters: str | Sequence[str], *, start: str, views: bool = False
     ) -> Subscription:
-        """`start` is `earliest`, `latest`, `state` or a cursor."""
+        """`start` is `earliest`, `latest`, `state`, an ISO 8601 time or a cursor."""
         self._compact_context()
         subscription = Subscription(
             self._transport, self._context, list_strings(filters), start, views
         )
         self._subscriptions.add(subscription)
         subscription.open(self._compute_deadline())
-        if start not in ("earliest", "latest", "state"):
+        if is_cursor(start):
             self._context.set_token(start, start)
         return subscription
 

@@ -169,6 +169,11 @@ class HttpClientsTest {
       direct.waitForPayload("a\n\nb");
       assertThat(direct.payloads)
           .containsExactly("resent elsewhere", "hold", "release", "ÿ\0", "a\n\nb");
+
+      // A start time is not a token, and must stay out of the causal context.
+      moving.subscribe("2020-01-01T00:00:00Z");
+      moving.publish("log", "after a start time");
+      moving.waitForPayload("after a start time");
     }
   }
 
