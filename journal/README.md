@@ -114,6 +114,8 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [MQTT sessions across servers](mqtt-sessions.md)
 - [Session quorums](session-quorums.md)
 - [The sessions' quota is reserved](session-quota-reserve.md)
+- [The HTTP API](http-api.md)
+- [Time, user and trace](investigation.md)
 
 ## Operation
 

@@ -10,6 +10,6 @@ two new facts in a batch: the rules that apply to it (feature levels), and the u
 | Flags in the high bits of `flaggedAcknowledgedSequence`, and data for clients in the body's skippable zstd frame | **Chosen.** Retained messages already work this way. Clients do not interpret the field, and a decompressor skips the frame. |
 
 **Decision.** `BatchHeader` and the envelope keep their bytes. A rule is selected by a flag of that field, which the protocol thread sees. The time of acceptance
-is `timestampMillis`. What only subscribers need goes into the trailer. Stored batches of all releases therefore travel and are delivered unchanged.
+is `timestampMillis`. What only subscribers need goes into the body; the users [follow the last payload](investigation.md#the-user). Stored batches of all releases therefore travel and are delivered unchanged.
 
 Nothing was measured: no option changes the size of an ordinary batch by more than a few bytes.
