@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import io.meridel.core.node.Node;
 import static io.meridel.testing.simulation.Environment.require;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
@@ -83,6 +84,11 @@ final class ConsumerWorkload {
     stopFaults.run();
   }
 
+  /** The group publishes its cursor while it reads, so no cluster converges before this returns. */
+  void waitForBacklog() {
+    simulation.waitUntil("the group has read its backlog", 90 * SECOND, checker::hasProcessedAll);
+  }
+
   /** The cluster has converged. Each message is processed, and the assignment is then stable. */
   void finish() {
     for (SimulatedConsumer member : members) {
@@ -143,13 +149,17 @@ final class ConsumerWorkload {
 
   /** Returns whether no server's copy of the subscription keeps {@code message} or its past. */
   private boolean isAcknowledged(SentMessage message) {
-    return simulation.getServers().stream()
-        .map(SimulatedServer::getNode)
-        .allMatch(
-            node ->
-                node.getAdministration().durableSubscriptions.listCopies().stream()
-                    .map(listing -> node.compareTokens(message.getToken(), listing.copy().cursor()))
-                    .allMatch(order -> order == CausalOrder.BEFORE || order == CausalOrder.EQUAL));
+    for (SimulatedServer server : simulation.getServers()) {
+      Node node = server.getNode();
+      // A copy that follows the others' cursors does not publish its own again.
+      if (!node.getAdministration().durableSubscriptions.listCopies().stream()
+          .filter(listing -> listing.server().equals(server.getName()))
+          .map(listing -> node.compareTokens(message.getToken(), listing.copy().cursor()))
+          .allMatch(order -> order == CausalOrder.BEFORE || order == CausalOrder.EQUAL)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private enum Fault {

@@ -196,6 +196,9 @@ public final class RandomRun {
     if (upgrade != null) {
       upgrade.finish();
     }
+    if (consumers != null) {
+      consumers.waitForBacklog();
+    }
     if (mix == Mix.WIPES) {
       new SuccessiveWipes(simulation).run();
     }
