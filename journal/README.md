@@ -107,6 +107,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [One subscription over several connections](striped-delivery.md)
 - [What one client can do to another](client-isolation.md)
 - [Durable subscriptions across servers](durable-subscriptions.md)
+- [Consumer groups](consumer-groups.md)
 - [The scan of filtered durable subscriptions in a full log](scan-in-full-logs.md)
 - [The spill index stays on disk, and readers share their buffers](spill-index-on-disk.md)
 - [Retained state](retained-state.md)

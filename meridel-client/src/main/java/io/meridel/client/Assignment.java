@@ -37,6 +37,9 @@ public final class Assignment {
   /** The last cursor that the server was sent, or has given. */
   Frontier reportedCursor;
 
+  /** Whether the listener knows that it is contested, and the server has not been told that. */
+  boolean confirmsContest;
+
   /** Null while no reader passes its messages on. */
   @Nullable PartitionReader reader;
 
@@ -53,7 +56,7 @@ public final class Assignment {
     this.member = member;
     this.partition = partition;
     epoch = start.epoch();
-    contested = start.contested();
+    contested = start.isContested();
     reportedCursor = start.cursor();
     acknowledgedCursor = start::cursor;
   }
@@ -137,9 +140,10 @@ public final class Assignment {
         "the assignment has ended, and the partition's next owner gets the message again");
   }
 
-  boolean isStarting() {
+  /** Returns false if it has ended before the listener could be told of it. */
+  boolean awaitStart() {
     synchronized (member.table) {
-      return state == State.STARTING;
+      return member.awaitValidLease(() -> state == State.STARTING);
     }
   }
 

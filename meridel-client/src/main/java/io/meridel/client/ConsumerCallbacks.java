@@ -81,7 +81,7 @@ final class ConsumerCallbacks {
   void reportAssigned(Assignment assignment) {
     run(
         () -> {
-          if (assignment.isStarting()) {
+          if (assignment.awaitStart()) {
             openAssignments.add(assignment);
             listener.onAssigned(assignment);
           }

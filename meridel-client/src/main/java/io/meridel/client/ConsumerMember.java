@@ -132,8 +132,8 @@ public final class ConsumerMember implements AutoCloseable {
   }
 
   void regroupReaders() {
+    table.notifyAll();
     if (readers.regroup(id, listAssignments())) {
-      table.notifyAll();
       executor.execute(callbacks::reportDrained);
     }
   }
@@ -302,6 +302,8 @@ public final class ConsumerMember implements AutoCloseable {
         () -> {
           added.forEach(callbacks::reportAssigned);
           synchronized (table) {
+            added.forEach(
+                each -> each.confirmsContest = each.state == State.STARTING && each.isContested());
             changeStates(added, State.STARTING, State.READING);
             regroupReaders();
           }

@@ -2,6 +2,7 @@ package io.meridel.client;
 
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PartitionCursor;
+import io.meridel.wire.PartitionCursor.Overlap;
 import io.meridel.wire.client.ClientFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -105,10 +106,14 @@ final class PartitionReports {
     for (Assignment assignment : assignments) {
       Frontier cursor =
           cursorsBySupplier.computeIfAbsent(assignment.getAcknowledgedCursor(), Supplier::get);
-      if (!cursor.equals(assignment.reportedCursor)) {
+      boolean advanced = !cursor.equals(assignment.reportedCursor);
+      if (advanced || assignment.confirmsContest) {
         assignment.reportedCursor = cursor;
+        assignment.confirmsContest = false;
+        // The server may not have heard of all messages of the start cursor yet.
+        Key key = new Key(assignment.getEpoch(), advanced ? cursor : Frontier.EMPTY);
         partitionsByKey
-            .computeIfAbsent(new Key(assignment.getEpoch(), cursor), unused -> new ArrayList<>())
+            .computeIfAbsent(key, unused -> new ArrayList<>())
             .add(assignment.getPartition());
       }
     }
@@ -116,7 +121,10 @@ final class PartitionReports {
         .map(
             entry ->
                 new PartitionCursor(
-                    entry.getValue(), entry.getKey().epoch(), false, entry.getKey().cursor()))
+                    entry.getValue(),
+                    entry.getKey().epoch(),
+                    Overlap.NONE,
+                    entry.getKey().cursor()))
         .toList();
   }
 }

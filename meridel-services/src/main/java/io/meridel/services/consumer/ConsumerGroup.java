@@ -11,6 +11,7 @@ import io.meridel.services.durable.Epochs;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PartitionCursor;
+import io.meridel.wire.PartitionCursor.Overlap;
 import io.meridel.wire.peer.ConsumerFrame.Cursors;
 import io.meridel.wire.peer.ConsumerFrame.GroupAnswer;
 import io.meridel.wire.peer.ConsumerFrame.GroupKey;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * answers bring the previous owner's cursor.
  *
  * <p>An owner's position changes only by its own acknowledgements, unless the partition has had
- * another owner across a split. It is then <em>contested</em>, and is assigned anew.
+ * another owner across a split. It is then <em>contested</em>, and is assigned anew. Each further
+ * assignment says so, until one of them has acknowledged.
  */
 public final class ConsumerGroup {
   private record UnconfirmedAcknowledgement(
@@ -114,7 +116,7 @@ public final class ConsumerGroup {
                       partition ->
                           Objects.equals(member.epochsByPartition.get(partition), entry.epoch()))
                   .toList());
-      changed.or(table.joinPosition(current, entry.epoch(), false, entry.cursor()));
+      changed.or(table.joinPosition(current, entry.epoch(), Overlap.NONE, entry.cursor()));
     }
     acknowledgements.add(
         new UnconfirmedAcknowledgement(storeChanges(changed), context.getNow(), onStored));
@@ -270,16 +272,19 @@ public final class ConsumerGroup {
     member.requested.andNot(partitions);
     member.owned.or(partitions);
     partitions.stream().forEach(partition -> member.epochsByPartition.put(partition, epoch));
-    storeChanges(table.joinPosition(partitions, epoch, false, Frontier.EMPTY));
     markClaimsChanged();
     for (PartitionCursor previous : previousEntries) {
+      Overlap overlap = previous.isContested() ? Overlap.EARLIER : Overlap.NONE;
+      table.joinPosition(
+          cursors.partitioning.createSet(previous.partitions()), epoch, overlap, Frontier.EMPTY);
       member.listener.onAssigned(
           new PartitionCursor(
               previous.partitions(),
               epoch,
-              previous.contested(),
+              overlap,
               table.joinCursors(previous.cursor(), copyCursor)));
     }
+    storeChanges(partitions);
   }
 
   /**

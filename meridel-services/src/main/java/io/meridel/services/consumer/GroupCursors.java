@@ -119,7 +119,7 @@ public final class GroupCursors {
           table.joinPosition(
               partitioning.createSet(entry.partitions()),
               entry.epoch(),
-              entry.contested(),
+              entry.overlap(),
               applicable ? entry.cursor() : Frontier.EMPTY));
     }
     markChanged(changed);
@@ -150,7 +150,7 @@ public final class GroupCursors {
           entryCount <= MAX_CURSOR_ENTRIES
               ? entry
               : new PartitionCursor(
-                  entry.partitions(), entry.epoch(), entry.contested(), Frontier.EMPTY));
+                  entry.partitions(), entry.epoch(), entry.overlap(), Frontier.EMPTY));
     }
     return new Cursors(skipped, entries);
   }

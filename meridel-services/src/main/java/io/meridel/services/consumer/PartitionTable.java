@@ -3,6 +3,7 @@ package io.meridel.services.consumer;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PartitionCursor;
+import io.meridel.wire.PartitionCursor.Overlap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,9 +23,10 @@ import java.util.function.UnaryOperator;
  */
 final class PartitionTable {
   /** {@code knownCursor} is a part of {@code cursor} whose streams this server can expand. */
-  private record Position(long epoch, boolean contested, Frontier cursor, Frontier knownCursor) {}
+  private record Position(long epoch, Overlap overlap, Frontier cursor, Frontier knownCursor) {}
 
-  private static final Position INITIAL = new Position(0, false, Frontier.EMPTY, Frontier.EMPTY);
+  private static final Position INITIAL =
+      new Position(0, Overlap.NONE, Frontier.EMPTY, Frontier.EMPTY);
 
   private final StreamTable streams;
   private final Position[] positions;
@@ -36,37 +38,38 @@ final class PartitionTable {
   }
 
   /** Returns those of {@code partitions} that have changed. */
-  BitSet joinPosition(BitSet partitions, long epoch, boolean contested, Frontier cursor) {
+  BitSet joinPosition(BitSet partitions, long epoch, Overlap overlap, Frontier cursor) {
     return updatePositions(
         partitions,
         old -> {
-          boolean staysContested =
-              (epoch >= old.epoch && contested) || (epoch <= old.epoch && old.contested);
+          boolean takesOverlap =
+              epoch > old.epoch || (epoch == old.epoch && overlap.compareTo(old.overlap) > 0);
           Frontier joined = joinCursors(old.cursor, cursor);
           Frontier known = old.knownCursor;
           if (!joined.equals(old.cursor) && streams.canExpand(cursor)) {
             known = known.equals(old.cursor) ? joined : joinCursors(known, cursor);
           }
-          return new Position(Math.max(old.epoch, epoch), staysContested, joined, known);
+          return new Position(
+              Math.max(old.epoch, epoch), takesOverlap ? overlap : old.overlap, joined, known);
         });
   }
 
   /** Sets a position that {@link #listEntries} has returned, during recovery. */
   void restoreEntry(BitSet partitions, PartitionCursor entry) {
     Position restored =
-        new Position(entry.epoch(), entry.contested(), entry.cursor(), Frontier.EMPTY);
+        new Position(entry.epoch(), entry.overlap(), entry.cursor(), Frontier.EMPTY);
     updatePositions(partitions, _ -> restored);
   }
 
   BitSet markContested(BitSet partitions) {
     return updatePositions(
-        partitions, old -> new Position(old.epoch, true, old.cursor, old.knownCursor));
+        partitions, old -> new Position(old.epoch, Overlap.CURRENT, old.cursor, old.knownCursor));
   }
 
   void clearCursors() {
     updatePositions(
         getAllPartitions(),
-        old -> new Position(old.epoch, old.contested, Frontier.EMPTY, Frontier.EMPTY));
+        old -> new Position(old.epoch, old.overlap, Frontier.EMPTY, Frontier.EMPTY));
   }
 
   BitSet getAllPartitions() {
@@ -76,7 +79,7 @@ final class PartitionTable {
   }
 
   boolean isContested(int partition) {
-    return positions[partition].contested;
+    return positions[partition].overlap == Overlap.CURRENT;
   }
 
   Frontier getCursor(int partition) {
@@ -100,7 +103,7 @@ final class PartitionTable {
                         position ->
                             partitionsByValue.computeIfAbsent(
                                 new PartitionCursor(
-                                    List.of(), position.epoch, position.contested, position.cursor),
+                                    List.of(), position.epoch, position.overlap, position.cursor),
                                 _ -> new ArrayList<>()))
                     .add(partition));
     List<PartitionCursor> entries = new ArrayList<>();
@@ -108,7 +111,7 @@ final class PartitionTable {
         (value, list) ->
             entries.add(
                 new PartitionCursor(
-                    List.copyOf(list), value.epoch(), value.contested(), value.cursor())));
+                    List.copyOf(list), value.epoch(), value.overlap(), value.cursor())));
     return entries;
   }
 

@@ -1,9 +1,9 @@
 package io.meridel.testing.simulation;
 
-import io.meridel.core.node.Node;
 import static io.meridel.testing.simulation.Environment.require;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 
+import io.meridel.core.node.Node;
 import io.meridel.protocol.Subscription;
 import io.meridel.services.admin.AdminException;
 import io.meridel.services.admin.DurableSubscriptions;

@@ -11,6 +11,7 @@ import io.meridel.testing.simulation.ConsumerChecker.Tenure;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.PartitionCursor;
+import io.meridel.wire.PartitionCursor.Overlap;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageBlock;
 import io.meridel.wire.message.MessageReader;
@@ -37,6 +38,7 @@ final class SimulatedConsumer {
   private @Nullable Session session;
   private boolean stopped;
   private boolean hanging;
+  private boolean hangsAtAssignment;
   private int contestedCount;
   private @Nullable AdminException lastError;
 
@@ -59,6 +61,10 @@ final class SimulatedConsumer {
   Runnable hang() {
     hanging = true;
     return () -> hanging = false;
+  }
+
+  void hangAtNextAssignment() {
+    hangsAtAssignment = true;
   }
 
   void moveTo(SimulatedServer target) {
@@ -168,7 +174,8 @@ final class SimulatedConsumer {
       if (!equals(session)) {
         return;
       }
-      contestedCount += assignment.contested() ? assignment.partitions().size() : 0;
+      hanging |= hangsAtAssignment;
+      contestedCount += assignment.isContested() ? assignment.partitions().size() : 0;
       String viewId = process.getNode().getStatus().view().id();
       for (int number : assignment.partitions()) {
         Tenure tenure =
@@ -237,7 +244,7 @@ final class SimulatedConsumer {
               partition.reportedCursor = partition.cursor;
               entries.add(
                   new PartitionCursor(
-                      List.of(number), partition.tenure.epoch, false, partition.cursor));
+                      List.of(number), partition.tenure.epoch, Overlap.NONE, partition.cursor));
             }
             if (partition.revoked) {
               released.add(number);

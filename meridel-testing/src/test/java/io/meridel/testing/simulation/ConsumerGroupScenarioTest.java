@@ -89,6 +89,24 @@ class ConsumerGroupScenarioTest {
   }
 
   @Test
+  void successorOfAMemberThatMissedTheContestLearnsOfIt() {
+    List<SimulatedConsumer> members = startGroup("#", false, "site1-1", "site2-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(4 * SECOND);
+    members.getLast().hangAtNextAssignment();
+    heal.run();
+
+    scenario.runFor(10 * SECOND);
+
+    assertThat(members.getLast().getContestedCount()).isPositive();
+    assertThat(members.getFirst().getEpochs()).hasSize(PARTITION_COUNT);
+    assertThat(members.getFirst().getContestedCount()).isEqualTo(PARTITION_COUNT);
+    SimulatedConsumer added = group.addMember(scenario.getServer("site1-2"));
+    group.waitForBalance(List.of(members.getFirst(), added), 2 * SECOND);
+    assertThat(added.getContestedCount()).isZero();
+  }
+
+  @Test
   void cursorsOfPartitionsOutliveAllServers() {
     List<SimulatedConsumer> members = startGroup("#", false, "site1-1", "site1-2");
     scenario.stopTraffic();

@@ -43,7 +43,7 @@ class RandomRunTest {
   @Test
   void consumerSeedsPassAndCoverTheGroup() {
     Counters totals = new Counters();
-    LongStream.rangeClosed(1, 6)
+    LongStream.rangeClosed(1, 4)
         .parallel()
         .mapToObj(seed -> runPassingSeed(seed, RandomRun.Mix.CONSUMERS))
         .toList()

@@ -134,10 +134,7 @@ public sealed interface ServerFrame {
       long id, DurableIdentity identity, long attachmentNumber, long filtersHash, Frontier skipped)
       implements ServerFrame, Reply {}
 
-  /**
-   * The member owns some partitions from now on, and reads them after their cursor. They are {@code
-   * contested} if their previous assignment was.
-   */
+  /** The member owns some partitions from now on, and reads them after their cursor. */
   @Tag(100)
   record PartitionsAssigned(long id, PartitionCursor assignment) implements ServerFrame, Reply {}
 
