@@ -43,6 +43,12 @@ final class RequestTable {
     setAwaitedBytes(request, Math.max(1, request.awaitedBytes - byteCount), byteCount);
   }
 
+  /** Notes the size of all answers to {@code request}, which may exceed its estimate. */
+  void recordEnd(OpenRequest request, long byteCount) {
+    request.inTransitBytes += byteCount;
+    setAwaitedBytes(request, Math.max(request.awaitedBytes, request.inTransitBytes), 0);
+  }
+
   /** Frees the part of its link's window that {@code request} takes. */
   void releaseWindow(OpenRequest request) {
     if (request.window != null) {

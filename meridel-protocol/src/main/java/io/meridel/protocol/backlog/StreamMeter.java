@@ -37,6 +37,17 @@ final class StreamMeter {
     recentBatchCount += ANSWER_WEIGHT * (batchCount - recentBatchCount);
   }
 
+  /**
+   * Takes the size that the end of a request announces. It precedes large answers by many round
+   * trips, in each of which a low estimate would request as much again.
+   */
+  void recordEnd(long byteCount, long messageCount) {
+    if (messageCount > 0
+        && byteCount > StreamBacklog.MAX_BYTES_TO_ESTIMATE * messageCount * getMessageBytes()) {
+      recordAnswer(byteCount, messageCount, 1);
+    }
+  }
+
   /** Returns the bytes that were delivered in the {@code elapsedMicros} since the last call. */
   long sampleDelivery(long elapsedMicros) {
     long messageCount = Math.max(0, stream.getDeliveryAppended() - deliveredSequence);

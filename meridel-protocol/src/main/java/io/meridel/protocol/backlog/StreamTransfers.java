@@ -211,7 +211,8 @@ final class StreamTransfers {
   void onEnd(OpenRequest request, RangeFrame.End end) {
     long next = end.nextSequence();
     request.heardAt = context.getNow();
-    request.inTransitBytes += end.byteCount();
+    services.requests().recordEnd(request, end.byteCount());
+    meter.recordEnd(end.byteCount(), next - request.firstSequence);
     missCount += end.outcome() == RangeFrame.Outcome.MISSING ? 1 : 0;
     switch (end.outcome()) {
       case SENT -> {}
