@@ -21,11 +21,15 @@ final class LinkLimit {
   /** Covers the interval of the site peers' reports, so that those do not interrupt the pace. */
   private static final long MAX_USAGE_CREDIT_MICROS = 250 * MILLISECOND;
 
-  /** The answers to requests that preceded a change of the limit arrive within this time. */
+  /** Site peers report the answers to requests from before a change within this time. */
   private static final long CHANGE_DELAY_MICROS = 500 * MILLISECOND;
 
   private final Context context;
   private long changedAt;
+
+  /** The time of the change, or of the last answer to a request from before it. */
+  private long drainedAt;
+
   private long bytesPerSecond = UNLIMITED;
   private long nextRequestAt;
 
@@ -48,6 +52,7 @@ final class LinkLimit {
     if (newBytesPerSecond != bytesPerSecond) {
       bytesPerSecond = newBytesPerSecond;
       changedAt = context.getNow();
+      drainedAt = context.getNow();
       nextRequestAt = context.getNow();
       usedUntil = context.getNow();
     }
@@ -76,8 +81,16 @@ final class LinkLimit {
     nextRequestAt = addBytes(nextRequestAt, byteCount, REQUEST_MICROS);
   }
 
+  /** The window from before a change can hold many seconds of the new limit, and is not a debt. */
+  void onAnswer(long latencyMicros) {
+    if (latencyMicros > context.getAge(changedAt)) {
+      drainedAt = context.getNow();
+      usedUntil = context.getNow();
+    }
+  }
+
   void recordUsage(long byteCount) {
-    if (context.getAge(changedAt) >= CHANGE_DELAY_MICROS) {
+    if (context.getAge(drainedAt) >= CHANGE_DELAY_MICROS) {
       usedUntil = addBytes(usedUntil, byteCount, MAX_USAGE_CREDIT_MICROS);
     }
   }

@@ -19,6 +19,8 @@ import io.meridel.protocol.runtime.DelayController;
 final class LinkWindow {
   private static final long MAX_BURST_MICROS = 2 * MILLISECOND;
   private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
+  private static final double FULL_RATE_SHARE = 0.6;
+  private static final long RATE_SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
   private static final int REQUESTS_PER_WINDOW = 8;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
@@ -47,6 +49,8 @@ final class LinkWindow {
   private long delayMicros;
   private double growthBytesPerSecond;
   private double arrivalBytesPerSecond;
+  private double peakBytesPerSecond;
+  private long rateSampledAt;
   private long answeredAt;
   private long usedAt;
 
@@ -118,6 +122,8 @@ final class LinkWindow {
         arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
             + answer.length() * (SECOND / timeConstantMicros);
     answeredAt = context.getNow();
+    sampleRate();
+    limit.onAnswer(answer.latencyMicros());
     // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
     long ownMicros = (long) (answer.length() / arrivalBytesPerSecond * SECOND) - MAX_REQUEST_MICROS;
     long waitMicros =
@@ -142,6 +148,16 @@ final class LinkWindow {
             * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
             * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
             / SECOND);
+  }
+
+  private void sampleRate() {
+    if (context.getAge(rateSampledAt) >= RATE_SAMPLE_INTERVAL_MICROS) {
+      rateSampledAt = context.getNow();
+      peakBytesPerSecond = Math.max(peakBytesPerSecond, arrivalBytesPerSecond);
+      if (arrivalBytesPerSecond >= FULL_RATE_SHARE * peakBytesPerSecond) {
+        links.recordFullRate(site);
+      }
+    }
   }
 
   /**

@@ -180,7 +180,8 @@ final class StreamBacklog {
         continue;
       }
       // The answers end at the demand's maxBytes, and no window has admitted more.
-      long lastAnswered = demand.getNextSequence() + countMessages(demand.getRequest().maxBytes()) - 1;
+      long lastAnswered =
+          demand.getNextSequence() + countMessages(demand.getRequest().maxBytes()) - 1;
       long last = Math.min(Math.min(demand.getLastSequence(), lastAnswered), stream.getKnown());
       for (long sequence =
               transfers.findGap(Math.max(stream.getReceived() + 1, demand.getNextSequence()));

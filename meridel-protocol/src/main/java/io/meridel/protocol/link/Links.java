@@ -220,6 +220,13 @@ public final class Links {
     return siteLinks.get(site);
   }
 
+  /** Notes that backlog from {@code site} arrives near its highest rate. See {@link PathDelays}. */
+  public void recordFullRate(String site) {
+    getLivePeers().stream()
+        .filter(peer -> peer.getInfo().site().equals(site))
+        .forEach(Peer::recordFullRate);
+  }
+
   /**
    * Returns the servers of this site, possibly with this one, that are fit for roles, in ascending
    * order. Connected servers compute the same list.

@@ -7,7 +7,8 @@ import static io.meridel.protocol.runtime.Context.SECOND;
  * The round trip of one link and the delay of its inbound queues, from the timestamps of pings.
  *
  * <p>A longer route would count as a queue until the lowest sample expires. But it adds a steady
- * delay to both directions, while a queue delays one and varies as its senders react to it.
+ * delay to both directions, and lowers the rate of the window that was sized for the old one. Full
+ * buffers in both directions are as steady, but the rate stays.
  */
 final class PathDelays {
   private static final long MIN_ROUTE_CHANGE_MICROS = 100 * MILLISECOND;
@@ -37,6 +38,13 @@ final class PathDelays {
     roundTrip.record(roundTripMicros, now);
     // A queue that empties within a fraction of the round trip is a burst, and no excess.
     inbound.record(inboundMicros, now, getRoundTrip() / 4);
+  }
+
+  /**
+   * Notes that backlog arrives near its highest rate, so the delay until now is that of a queue.
+   */
+  void recordFullRate(long now) {
+    steadySince = now;
   }
 
   /** Forgets the offset between the clocks, after a restart of the peer. */

@@ -232,6 +232,10 @@ public final class Peer {
     return delays.getQueueingDelay();
   }
 
+  void recordFullRate() {
+    delays.recordFullRate(context.getNow());
+  }
+
   public void send(PeerFrame frame) {
     network.send(info, Lane.CONTROL, frame);
   }

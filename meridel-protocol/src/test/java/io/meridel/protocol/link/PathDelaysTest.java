@@ -38,6 +38,16 @@ class PathDelaysTest {
   }
 
   @Test
+  void steadyIncreaseOfBothDirectionsAtFullRateStaysAQueue() {
+    for (int index = 0; index < 20; index++) {
+      recordPings(70, 70, 10);
+      delays.recordFullRate(now);
+    }
+
+    assertThat(delays.getQueueingDelay()).isEqualTo(60 * MILLISECOND);
+  }
+
+  @Test
   void varyingIncreaseOfBothDirectionsStaysAQueue() {
     for (int index = 0; index < 10; index++) {
       recordPings(200, 200, 10);
