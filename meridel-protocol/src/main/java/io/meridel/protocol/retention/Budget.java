@@ -167,10 +167,10 @@ public final class Budget {
 
   /**
    * Returns whether the log may take a batch that cannot be delivered yet. Such batches leave as
-   * much to custody as they take.
+   * much to custody as they take, and get none of the space that a full log needs to resume sends.
    */
   public boolean canHoldBatch() {
-    return !log.isDiskFull() && getHeldBytes() < getPinnableBytes();
+    return !full && !log.isDiskFull() && getHeldBytes() < getPinnableBytes();
   }
 
   /**
@@ -179,7 +179,7 @@ public final class Budget {
    */
   public boolean canHoldAndPin(long byteCount) {
     long recordBytes = 2 * byteCount;
-    return !log.isDiskFull()
+    return canHoldBatch()
         && getHeldBytes() + 2 * recordBytes + encodingBytes < getPinnableBytes()
         && getFreeBytes() > recordBytes;
   }
