@@ -134,11 +134,17 @@ final class BacklogFetcher {
     }
   }
 
-  /** Repeats the requests whose frames from or to {@code peer} may be lost. */
+  /**
+   * Repeats the requests whose frames from or to {@code peer} may be lost. While an answer is
+   * arriving, that waits for the first tick after it.
+   */
   void restartAll(Peer peer) {
     for (OpenRequest request : services.requests().listRequests()) {
-      if (request.path.peer().equals(peer) && !request.isLinkBusy()) {
-        getBacklog(request).getTransfers().cancel(request);
+      if (request.path.peer().equals(peer)) {
+        request.connectionLost = true;
+        if (!request.isLinkBusy()) {
+          getBacklog(request).getTransfers().cancel(request);
+        }
       }
     }
   }

@@ -32,6 +32,9 @@ final class OpenRequest {
   /** When the peer last showed that it works on the request. */
   long heardAt;
 
+  /** Whether a connection to the peer has closed since the request, possibly with its answers. */
+  boolean connectionLost;
+
   OpenRequest(
       long id,
       StreamState stream,

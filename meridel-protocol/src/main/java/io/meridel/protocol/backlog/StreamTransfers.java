@@ -274,7 +274,8 @@ final class StreamTransfers {
       boolean linkBusy = request.isLinkBusy();
       request.heardAt = linkBusy ? context.getNow() : request.heardAt;
       if (hasArrived(request)
-          || (!linkBusy && (!peer.isLive() || peer.getEpoch() != request.epoch))) {
+          || (!linkBusy
+              && (request.connectionLost || !peer.isLive() || peer.getEpoch() != request.epoch))) {
         cancel(request);
       } else if (context.getAge(request.heardAt)
           > Timing.TRANSFER_TIMEOUT_MICROS
