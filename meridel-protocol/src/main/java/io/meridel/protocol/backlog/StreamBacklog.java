@@ -20,7 +20,7 @@ final class StreamBacklog {
   /** Messages can be larger than the latest ones, and the holder then stops early. */
   static final int MAX_BYTES_TO_ESTIMATE = 2;
 
-  private static final long MIN_WINDOW_BYTES = 128 << 10;
+  static final long MIN_WINDOW_BYTES = 128 << 10;
   private static final int REQUESTS_PER_WINDOW = 4;
   private static final int LOOKAHEAD_WINDOWS = 4;
   private static final double GRANT_LEAD_SECONDS = 0.3;

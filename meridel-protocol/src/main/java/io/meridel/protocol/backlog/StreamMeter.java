@@ -43,6 +43,7 @@ final class StreamMeter {
    */
   void recordEnd(long byteCount, long messageCount) {
     if (messageCount > 0
+        && byteCount > StreamBacklog.MIN_WINDOW_BYTES
         && byteCount > StreamBacklog.MAX_BYTES_TO_ESTIMATE * messageCount * getMessageBytes()) {
       recordAnswer(byteCount, messageCount, 1);
     }
