@@ -66,15 +66,24 @@ The pool had doubled whenever all connections were busy, which on a full link th
 | The first answer is a control record of 75 bytes, so the next requests were 28 times their estimate, and the window then fell to 16 KiB. Sizes now need 16 messages. | `600ms-20M`: 0.74 became 0.89 |
 | The end of a request corrects the sizes, and an owner fetches no more than a demand can take. It had requested one more message of 1 MB in each round trip. | `large-messages-loss1-10M`: 1.26 became 1.09. `loss1-3s-2M`: 1.27 became 1.13. |
 
-**The fourth change is reverted.** It is the commit "Take the size of large batches from the end of a request". With it, `limitAppliesToARunningMergeAndOutlastsRestartsOfTheReceivers` reached
-0.62 to 0.68 of the limit on seeds 1 and 3, where 0.8 is required. Without it, only seed 3 of the three fails, at 0.75. The cause was not traced.
-Without it, `large-messages-1M` had 0.59 and 1.79, and `large-messages-loss1-10M` 0.76 and 1.26. Another 15 cells ran on 4 cores, and passed.
+Without the fourth change, `large-messages-1M` had 0.59 and 1.79, and `large-messages-loss1-10M` 0.76 and 1.26. It was reverted for a while, since a scenario test failed with it.
+That and three other failures had these causes:
+
+| Failure | Cause | Change | Result |
+|---|---|---|---|
+| `limitAppliesToARunningMerge…` reached 0.58 to 0.67 of its limit | The window held seconds of the new limit. Its answers arrived after the fixed 500 ms of exemption and counted as a debt, so no range was requested for over 2 s. | The exemption lasts until the last request from before the change is answered | Seeds 1 and 3 pass |
+| `mergeFillsTheLinkAndSparesLiveTraffic` had a live p99 of up to 1.4 s | With backlog in both directions, two full buffers added a steady 110 ms, which `PathDelays` took for a longer route. The window then saw no queue, and grew from 0.4 to 2.4 MB. | A delay is no route while backlog arrives at 60% of its highest rate or more | 120 ms on that seed |
+| `large-messages-1M` had 0.69, with an idle link and one request open for 31 s | A connection closed while an answer was arriving, and the requests of that peer were then exempt from repetition for good. This is inferred from the log and the counters; three traced runs did not repeat it. | They are repeated once no answer is arriving | Not measured by itself |
+| `sideStreamEntersReserveOnlyWhenDeliverable…` failed on 6 of 7 seeds | A log that refused sends was 6 KB below its limit, and took held batches into that space | A full log takes none | Seed 1 passes |
+
+The end of a request at first corrected every size. On small messages that only moved the first requests, and the merge beside a narrow detour took 27.1 s in place of 24.7 s.
+It now applies to answers above 128 KiB, and that merge takes 25.1 s.
 
 We also opened the data connections together with the control connection, and removed that again: `Preconnect` already opens them at the first ping.
 
 ## The matrix
 
-Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. The code has all four changes, the reverted one too, and precedes the relay of ranges from site to site.
+Each entry is one run: the rate over that of TCP, and the bytes on the link over the payload. The code has all four changes, and precedes those of the table above and the relay of ranges from site to site.
 The cells of 1 s and 3 s ran on 4 cores. The others ran on 32 cores with their data on tmpfs, those of 100 Mbit/s and more apart from the rest. A first run of those five was ended after 170 s, and its output lost.
 29 of the 34 cells passed each run, 4 passed one of two, and `80ms-1G` failed its only one.
 
@@ -129,6 +138,7 @@ The cells of 1 s and 3 s ran on 4 cores. The others ran on 32 cores with their d
 - Expired flows may take about 100 ms longer to replace, since the other connections of a peer now open only after the race. One run does not separate that from noise.
 - 1% loss at 30,000 msg/s was not run again.
 - The matrix has not run in full without the reverted change. Five cells miss in some runs. In a failed run of `large-messages-1M`, the batches were recent enough for the live lane, and the receiving site's view split. The other four were not traced.
+- A new detour gets a full first window. One of 125 KB/s was asked for 860 KB before it counted as narrow, and the direct link then idled for about 2 s.
 - The owners of a site take equal shares, while BBR divides a link unequally among their connections. That may be why a long link was at times half idle with no queue.
 - Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. Three runs on overloaded cores had 1 to 4 view changes, and the last two 1.4 and 1.5 times the payload. In those two, the connections of the server that sent little were replaced twice. Idle cores were not tried again.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
