@@ -46,6 +46,7 @@ final class EventPrinter implements SubscriptionListener {
 
   private @Nullable Message lastMessage;
   private @Nullable MessageCommand command;
+  private @Nullable Consumer<Token> cursorListener;
   private Consumer<Message> messageListener = _ -> {};
 
   EventPrinter(OutputStream output, boolean jsonLines, boolean printsProgress, long messageCount)
@@ -69,6 +70,11 @@ final class EventPrinter implements SubscriptionListener {
     messageListener = listener;
   }
 
+  /** {@code listener} gets the cursor of each line, before that is written. */
+  synchronized void setCursorListener(Consumer<Token> listener) {
+    cursorListener = listener;
+  }
+
   @Override
   public void onMessage(Message message) {
     printMessage(message, null);
@@ -85,6 +91,7 @@ final class EventPrinter implements SubscriptionListener {
             flushWriters();
             runCommand(command, message, assignment);
           } else if (jsonWriter != null) {
+            reportCursor(message::getCursor);
             jsonWriter.writeMessage(message, assignment);
           } else {
             writeTextLine(
@@ -149,6 +156,7 @@ final class EventPrinter implements SubscriptionListener {
     runOutput(
         () -> {
           if (jsonWriter != null) {
+            reportCursor(view::cursor);
             jsonWriter.writeView(view);
           } else {
             writeTextLine(
@@ -171,6 +179,7 @@ final class EventPrinter implements SubscriptionListener {
     runOutput(
         () -> {
           if (jsonWriter != null) {
+            reportCursor(() -> cursor);
             jsonWriter.writeLoss(range, cursor);
           } else {
             writeTextLine("# lost " + range);
@@ -293,8 +302,15 @@ final class EventPrinter implements SubscriptionListener {
     }
   }
 
+  private void reportCursor(Supplier<Token> cursor) {
+    if (cursorListener != null) {
+      cursorListener.accept(cursor.get());
+    }
+  }
+
   private void writeCursor(String type, String text, Token cursor) throws IOException {
     if (jsonWriter != null) {
+      reportCursor(() -> cursor);
       jsonWriter.writeCursor(type, cursor);
     } else {
       writeTextLine("# " + type + ": " + text);

@@ -3,6 +3,7 @@ package io.meridel.cli.messaging;
 import io.meridel.client.ClientSubscription;
 import io.meridel.client.MeridelClient;
 import io.meridel.client.SubscriptionOptions;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.client.Token;
 import java.io.IOException;
 import java.util.Optional;
@@ -17,6 +18,12 @@ final class SubscriptionSource implements MessageSource {
   /** A callback can run before {@code subscribe} has returned. */
   private final CompletableFuture<ClientSubscription> subscription = new CompletableFuture<>();
 
+  /**
+   * The last printed cursor, and its join with those since one that was acknowledged as the last.
+   */
+  private Frontier lastPrinted = Frontier.EMPTY;
+
+  private Frontier printedJoin = Frontier.EMPTY;
   private @Nullable Token acknowledgedCursor;
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
 
@@ -32,7 +39,9 @@ final class SubscriptionSource implements MessageSource {
       Acknowledgement acknowledgement) {
     SubscriptionSource source = new SubscriptionSource(printer, acknowledgement);
     if (acknowledgement == Acknowledgement.AFTER_COMMAND) {
-      printer.setMessageListener(message -> source.acknowledgeCursor(message.getCursor()));
+      printer.setMessageListener(message -> source.sendCursor(message.getCursor()));
+    } else if (acknowledgement == Acknowledgement.BY_CURSOR) {
+      printer.setCursorListener(source::addPrinted);
     }
     source.subscription.complete(client.subscribe(options, printer));
     return source;
@@ -45,18 +54,18 @@ final class SubscriptionSource implements MessageSource {
             ? printer.flushAndGetCursor(subscription.join())
             : null;
     if (cursor != null) {
-      acknowledgeCursor(cursor);
+      sendCursor(cursor);
     }
   }
 
+  /** Any other token of the cluster could cover messages that were never printed. */
   @Override
-  public void acknowledgeCursor(Token cursor) {
-    ClientSubscription opened = subscription.join();
-    synchronized (this) {
-      if (!isAcknowledged(cursor) && !confirmation.isCompletedExceptionally()) {
-        confirmation = opened.acknowledge(cursor);
-        acknowledgedCursor = cursor;
-      }
+  public synchronized void acknowledgeCursor(Token cursor) {
+    if (printedJoin.covers(cursor.frontier())) {
+      printedJoin = cursor.frontier().equals(lastPrinted) ? lastPrinted : printedJoin;
+      sendCursor(cursor);
+    } else {
+      System.err.println("ignored " + cursor + ": it is not the cursor of an unacknowledged line");
     }
   }
 
@@ -79,6 +88,21 @@ final class SubscriptionSource implements MessageSource {
   @Override
   public void close() {
     subscription.join().close();
+  }
+
+  private synchronized void addPrinted(Token cursor) {
+    lastPrinted = cursor.frontier();
+    printedJoin = printedJoin.join(lastPrinted);
+  }
+
+  private void sendCursor(Token cursor) {
+    ClientSubscription opened = subscription.join();
+    synchronized (this) {
+      if (!isAcknowledged(cursor) && !confirmation.isCompletedExceptionally()) {
+        confirmation = opened.acknowledge(cursor);
+        acknowledgedCursor = cursor;
+      }
+    }
   }
 
   private synchronized boolean isAcknowledged(Token cursor) {

@@ -241,8 +241,10 @@ class CommandLineTest {
     assertThat(Files.readString(failing.errorFile())).contains("exited with 1");
 
     RunningCommand reader =
-        startCommand("subscribe", server, "--jsonl", "--durable=w", "--ack=stdin");
-    waitUntil("the other messages are printed", () -> reader.countLines() == 4);
+        startCommand("subscribe", server, "--jsonl", "--durable=w", "--ack=stdin", "--count=3");
+    waitUntil("three messages are printed", () -> reader.countLines() == 3);
+    // It covers a message that is not printed.
+    reader.input().write(client.getToken() + "\n");
     String secondLine = Files.readAllLines(reader.outputFile()).get(1);
     reader.input().write(JSON.readTree(secondLine).path("cursor").asText() + "\n");
     reader.finish(0);
