@@ -122,6 +122,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 
 - [Roster changes without a majority](roster-changes.md)
 - [Changing a running cluster](replicated-configuration.md)
+- [Feature levels](feature-levels.md)
 - [TLS and authentication](tls.md)
 - [A status that tells the truth](status-page.md)
 - [The status of a server without links](status-without-links.md)

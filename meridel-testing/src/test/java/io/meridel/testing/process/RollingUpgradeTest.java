@@ -38,6 +38,8 @@ class RollingUpgradeTest {
   private static final int SERVERS_PER_SITE =
       Integer.getInteger("meridel.servers-per-site", ProcessCluster.IS_TIMED ? 3 : 2);
   private static final String CONNECTED_SITES = "site1,site2";
+  private static final String JOIN_GROUP_COMMAND =
+      "subscribe --durable group --partitions 2 --key-level 2 --ack flush --count 1 --from earliest";
 
   /** {@link ServerClassArchive} applies only if the jars come first. */
   private static final String NEW_CLASS_PATH =
@@ -79,6 +81,7 @@ class RollingUpgradeTest {
     CompletableFuture<Integer> finalization = startFinalization(output);
     waitForLine(output, "waiting for site3-1 (not in the view), site3-2 (not in the view)");
     assertThat(fetchUpgradeStatus().path("featureLevel").asInt()).isEqualTo(1);
+    assertThat(operator.runRefused("site1-1", JOIN_GROUP_COMMAND)).contains("need feature level 2");
 
     cluster.changeNetwork(NetworkFaults::healAll);
     cluster.waitForView(harness.getAllSites(), TIMEOUT);
@@ -97,6 +100,8 @@ class RollingUpgradeTest {
     assertThat(finalization).succeedsWithin(TIMEOUT).isEqualTo(0);
     operator.waitForStatus(
         harness.getAllSites(), "level 2", status -> status.path("featureLevel").asInt() == 2);
+    operator.run("site1-1", JOIN_GROUP_COMMAND);
+    operator.run("site1-1", "subscriptions delete group");
 
     stopServers("site2-2");
     assertThatThrownBy(() -> startServers("site2-2", oldClassPath, harness.getAllSites()))
