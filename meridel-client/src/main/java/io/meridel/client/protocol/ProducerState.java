@@ -178,6 +178,8 @@ public final class ProducerState<T> {
     fixedSequence = possiblyAppendedSequence;
     queriedSequence = -1;
     session++;
+    // This server has not refused, so the next refusal may be a repeated one of another.
+    refusingServerCount = sessionOpen ? 0 : refusingServerCount;
     sessionOpen = false;
     sessionAcknowledged = false;
   }

@@ -132,6 +132,18 @@ class ProducerStateTest {
     assertThat(refused).containsExactly("hold");
   }
 
+  @Test
+  void secondRefusalIsNotFinalAfterASessionThatWasOnlySlow() {
+    ProducerState<String> state = createState(2);
+    state.onRefused(createRefused(transmitRun(state, "hold"), RefusalReason.DRAINING));
+    state.startSession();
+    state.endSession();
+    state.startSession();
+    assertThat(state.onRefused(createRefused(pollTransmission(state), RefusalReason.DRAINING)))
+        .isEqualTo(Retry.AT_NEXT_SERVER);
+    assertThat(refused).isEmpty();
+  }
+
   /** The model's server appends what it does not refuse, and its outcomes may be lost. */
   @Property(seed = "1", tries = 500)
   void nothingRefusedWasAppendedAndNoNumberNamesTwoMessages(@ForAll long seed) {
