@@ -36,7 +36,8 @@ the first case, in a seed that upgraded a server before the cluster was founded.
 
 ## Simulation
 
-`bin/simulate --upgrade`: SIMRESULT
+`bin/simulate --upgrade`: 550 seeds ran on two versions. They found no old build that ran after its confirmation. Two failures were of the checks: founders of two releases, and an empty log that lost its first record. Seed 46 of the
+first version did not converge, long after the finalization: of two servers, one was restored from a backup with a damaged batch, and its backlog waited for a subscriber without end.
 
 ## Not built
 
