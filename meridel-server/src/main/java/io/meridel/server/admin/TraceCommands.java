@@ -87,7 +87,8 @@ public final class TraceCommands {
                       id,
                       TimeUnit.MILLISECONDS.toMicros(timeoutMillis) / config.settings().timeScale(),
                       CompletableFuture.delayedExecutor(
-                          STEP_PAUSE_MILLIS, TimeUnit.MILLISECONDS, loop),
+                              STEP_PAUSE_MILLIS, TimeUnit.MILLISECONDS, loop)
+                          ::execute,
                       search::complete);
               return node.getInvestigation().hasPassed(id);
             })

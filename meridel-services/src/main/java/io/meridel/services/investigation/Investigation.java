@@ -10,7 +10,6 @@ import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
 import io.meridel.wire.message.MessageId;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,10 @@ public final class Investigation {
 
   /** {@code nextStep} runs a task on the node's thread, after live work has had its turn. */
   public void findMessage(
-      MessageId id, long timeoutMicros, Executor nextStep, Consumer<SearchResult> callback) {
+      MessageId id,
+      long timeoutMicros,
+      Consumer<Runnable> nextStep,
+      Consumer<SearchResult> callback) {
     new MessageSearch(context, journal, streams, nextStep, id, timeoutMicros, countSearch(callback))
         .start(hasPassed(id));
   }

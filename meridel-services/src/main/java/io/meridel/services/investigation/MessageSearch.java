@@ -12,7 +12,6 @@ import io.meridel.wire.ProducerRun;
 import io.meridel.wire.message.MessageId;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class MessageSearch {
   private final HeaderReader headers;
   private final Journal journal;
   private final StreamTable streams;
-  private final Executor nextStep;
+  private final Consumer<Runnable> nextStep;
   private final MessageId id;
   private final ProducerId numberingKey;
   private final long deadline;
@@ -52,7 +51,7 @@ final class MessageSearch {
       Context context,
       Journal journal,
       StreamTable streams,
-      Executor nextStep,
+      Consumer<Runnable> nextStep,
       MessageId id,
       long timeoutMicros,
       Consumer<Investigation.SearchResult> callback) {
@@ -95,7 +94,7 @@ final class MessageSearch {
         found == null && startIndex < endIndex && !isTimedOut();
         prefetched = false) {
       if (cost >= MAX_STEP_COST) {
-        nextStep.execute(() -> searchJournal(false));
+        nextStep.accept(() -> searchJournal(false));
         return;
       }
       if (!prefetched && journal.prefetchRecord(nextIndex, () -> searchJournal(true))) {
@@ -161,7 +160,7 @@ final class MessageSearch {
             searchHeld(header.computeLastSequence());
           } else {
             heldStreams.remove();
-            nextStep.execute(() -> searchHeld(0));
+            nextStep.accept(() -> searchHeld(0));
           }
         });
   }
