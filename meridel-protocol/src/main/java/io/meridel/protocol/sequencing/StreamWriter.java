@@ -157,7 +157,6 @@ final class StreamWriter {
     }
     long interval =
         sealInterval.computeMicros(roster.getMembers().size(), context.getBatchingFactor().get());
-    interval = io.meridel.wire.Exp.get("seal", interval);
     Log log = context.getLog();
     // No server can release an unacknowledged batch, so the last ones of a dead stream must fit a
     // reserve.
@@ -228,7 +227,7 @@ final class StreamWriter {
 
   /** A batch must fit into the replication reserve with space to spare. */
   private long getMaxBatchBytes() {
-    return Math.min(io.meridel.wire.Exp.get("batch", MAX_BATCH_BYTES), budget.getMaxPendingBytes() / 4);
+    return Math.min(MAX_BATCH_BYTES, budget.getMaxPendingBytes() / 4);
   }
 
   private boolean isOwnDiskResponsive() {

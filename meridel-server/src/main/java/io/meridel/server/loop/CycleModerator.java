@@ -94,7 +94,7 @@ final class CycleModerator {
           (appendedBytes - sampledBytes) * 1_000_000 / (nowMicros - sampledMicros);
       loadIntervalMicros =
           Math.max(
-              (long) ((io.meridel.wire.Exp.get("scale", 0) == 1 ? batchingFactor : 1) * computeContendedIntervalMicros(bytesPerSecond)),
+              computeContendedIntervalMicros(bytesPerSecond),
               Math.min(MAX_TRAFFIC_INTERVAL_MICROS, bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO));
       maxIntervalMicros =
           Math.max(
@@ -111,7 +111,6 @@ final class CycleModerator {
         Math.min(
             maxIntervalMicros,
             Math.max(loadIntervalMicros, (long) (batchingFactor * siteIntervalMicros)));
-    intervalMicros = io.meridel.wire.Exp.get("cycle", intervalMicros);
     nextCycleMicros =
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;

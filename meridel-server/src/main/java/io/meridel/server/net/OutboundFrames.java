@@ -25,15 +25,6 @@ public final class OutboundFrames {
     }
   }
 
-  /** Experiment: selects a congestion control that does not pace. */
-  public static void selectReno(Channel channel) {
-    if (io.meridel.wire.Exp.get("reno", 0) == 1) {
-      channel.config().setOption(
-          new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4),
-          java.nio.ByteBuffer.allocateDirect(4).put("reno".getBytes(java.nio.charset.StandardCharsets.US_ASCII)).flip());
-    }
-  }
-
   public <T> void add(FrameEncoder encoder, Codec<T> codec, T frame) {
     byteCount += encoder.append(codec, frame, buffers);
     frameCount++;

@@ -296,8 +296,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     if (!hello.sender().site().equals(context.self().site())) {
       configureWideArea(socket, hello.lane());
-    } else if (hello.lane() == Lane.LIVE) {
-      OutboundFrames.selectReno(socket);
     }
     if (context.nodeThreadLanes().contains(hello.lane())
         || RoutePool.isForSmallFrames(hello.lane(), hello.index())) {

@@ -81,7 +81,7 @@ public final class ClientChannel {
       channel.pipeline().addLast(frameLimiter);
     }
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, io.meridel.wire.Exp.get("lowat", MAX_KERNEL_UNSENT_BYTES));
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
     services.connections.charge(1);
     channel
         .closeFuture()

@@ -56,7 +56,6 @@ final class StripeWriter {
   /** Thread-safe. */
   void addStripe(int index, Channel channel) {
     OutboundFrames.configureChannel(channel);
-    OutboundFrames.selectReno(channel);
     stripes.add(new Stripe(index, channel, new AtomicLong()));
   }
 
