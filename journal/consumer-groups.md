@@ -58,6 +58,7 @@ The bound of an eighth was chosen by that count of bytes, and no other was measu
 - A changed timing showed that `log.pinnedBy` was empty in 2 of 12 seeds, where a server refused sends because its only peer was a few bytes fuller. It now names the spill files' holder from one segment before the limit.
 - An independent checker, a model, found that the flag for a contested partition was cleared when it was sent. A member that was stopped at the heal took it along, and its successor never reconciled. The flag now stays until an owner reports with its epoch.
   That member also got `onAssigned` after it resumed, so that callback now needs a valid lease, as a message does.
+  Without partitions, `--ack stdin` acknowledged any token of the cluster, and now only what printed cursors cover.
 - 8 of the first 101 seeds of `bin/simulate --consumers` failed, each by the workload's own checks. Seven compared the published cursors of copies that only follow, which do not publish again. In one, the final checks began while the group still read its backlog from slow disks.
 - Review, not a test, found that a second member's join made the shared attachment unconfirmed. A name that was created twice could then go back without ending the first member, whose cursors would have skipped the earlier start's messages.
 
@@ -66,6 +67,7 @@ The bound of an eighth was chosen by that count of bytes, and no other was measu
 - Readers become one only when their cursors are equal at a check. Selecting readers under steady traffic rarely are, so a member can keep dozens after many rebalances, or after `resumeAfter`.
 - Shares count partitions. An assignment by load would help skewed keys.
 - A partition that waits for an app's cursor from across a split pins both sides' logs until the heal. If the merge then exceeds the budget, it needs a larger one.
-- No test covers a group's name that is created twice with different starts, or a group's reader that bypasses its cursor in a full log.
+- No test covers a group's reader that bypasses its cursor in a full log, or a member that joins again after its reader was trimmed.
+- A client that moves to another server loses its partitions, where it could hand them over first.
 - Each report goes to every server with a copy, so the traffic grows with the square of a group's servers.
 - The remaining client of a subscription without partitions is not told that another had it.

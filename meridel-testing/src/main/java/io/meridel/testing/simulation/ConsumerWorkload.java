@@ -31,6 +31,7 @@ final class ConsumerWorkload {
   private final boolean usesDatabase;
   private final List<SimulatedConsumer> members = new ArrayList<>();
   private final Map<Integer, Frontier> storedCursorsByPartition = new HashMap<>();
+  private Subscription.Start start = new Subscription.Start.Earliest();
   private Runnable stopFaults = () -> {};
 
   /**
@@ -80,6 +81,11 @@ final class ConsumerWorkload {
     return members.getLast();
   }
 
+  /** Sets where a later join creates the group, if its server does not know it. */
+  void setStart(Subscription.Start start) {
+    this.start = start;
+  }
+
   void stopFaults() {
     stopFaults.run();
   }
@@ -122,7 +128,7 @@ final class ConsumerWorkload {
 
   DurableSubscriptions.Request createRequest() {
     return new DurableSubscriptions.Request(
-        new Subscription.Start.Earliest(), List.of(filter, partitioning.formatTerm()), false);
+        start, List.of(filter, partitioning.formatTerm()), false);
   }
 
   Frontier readStoredCursor(int partition) {

@@ -106,6 +106,32 @@ class ConsumerGroupScenarioTest {
     assertThat(added.getContestedCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"#", "track/#"})
+  void groupThatIsCreatedTwiceGoesBackToTheEarlierStart(String filter) {
+    group = new ConsumerWorkload(scenario.simulation, PARTITION_COUNT, filter, false);
+    SimulatedServer lateServer = scenario.getServer("site2-1");
+    Runnable heal = scenario.isolate(scenario.simulation.getSite(1));
+    scenario.runFor(3 * SECOND);
+    SimulatedConsumer early = group.addMember(scenario.getServer("site1-1"));
+    List<SentMessage> skipped = scenario.simulation.addClient(lateServer).publish(50, 0);
+    scenario.runFor(SECOND);
+    group.setStart(new Subscription.Start.Latest());
+    SimulatedConsumer late = group.addMember(lateServer);
+    scenario.runFor(SECOND);
+    List<SentMessage> later = scenario.simulation.addClient(lateServer).publish(50, 0);
+    scenario.runFor(SECOND);
+    assertThat(skipped).noneMatch(group.checker::isProcessed);
+    assertThat(later).allMatch(group.checker::isProcessed);
+    Runnable restart = early.kill();
+
+    heal.run();
+
+    scenario.simulation.waitUntil("all is processed", 10 * SECOND, group.checker::hasProcessedAll);
+    restart.run();
+    group.waitForBalance(List.of(early, late), 2 * SECOND);
+  }
+
   @Test
   void cursorsOfPartitionsOutliveAllServers() {
     List<SimulatedConsumer> members = startGroup("#", false, "site1-1", "site1-2");
