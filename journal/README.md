@@ -43,6 +43,8 @@ Single bugs are in [bugs/](bugs/), under their ids.
 
 ## Live traffic
 
+- [What limits live traffic](live-limits.md)
+- [Live figures of 0.1.0 to 0.3.0](earlier-live-figures.md)
 - [The live path: one publish, thousands of apps, and the fixed cost](live-path.md)
 - [The live path's limits](live-speed.md)
 - [Bulk publishers: towards twice Kafka's rate](bulk-live.md)

@@ -28,6 +28,8 @@ The 500 µs cycle and the 2 ms intervals, with the default collector. That halve
 moderate rates for 2 ms of latency. A burst of 16 cycles and the first batch after a pause are not
 delayed, so an idle cluster is as quick as before.
 
+With many sites the interval is [now up to 6.5 ms](live-limits.md#the-fixed-cost).
+
 ## What failed
 
 - The same comparison on 8-core virtual machines showed nothing (63 to 71 µs with and without

@@ -151,8 +151,8 @@ The runs with 3,000 apps were not repeated.
 ## Open
 
 1. The fixed cost. On 92 hosts at the peak, where each server has 3.5 times the publishes of one of 320, a server took 1.0 cores: 0.40 in the protocol thread, 0.27 for clients and 0.09 for peers. The thread's
-   profile is flat, with 16% in ticks. [Earlier compilation](compiler-time.md#earlier-c2-for-the-fixed-cost) saves 10 to 20% in a server's first minutes. Not tried: 5 ms between cycles, a tick of 40 ms, and one moderated
-   thread for all light clients. We estimate 0.03, 0.03 and 0.07 cores for them, which would not reach 0.45.
+   profile is flat, with 16% in ticks. [Earlier compilation](compiler-time.md#earlier-c2-for-the-fixed-cost) saves 10 to 20% in a server's first minutes. [Longer cycles](live-limits.md#the-fixed-cost) save 8%. Not tried: a tick of 40 ms, and one moderated
+   thread for all light clients. We estimate 0.03 and 0.07 cores for them, which would not reach 0.45.
 2. Overload and flapping at full size, needless views, and the messages held for `previous_site`. A client whose query is late moves, and its next server then starts a site check. Queries no longer wait for the protocol thread,
    which may have removed most of those; it was not tested.
 3. One sync for an acknowledgement; see [above](#one-sync-in-place-of-two).
