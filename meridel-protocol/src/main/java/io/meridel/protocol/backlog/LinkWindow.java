@@ -21,7 +21,6 @@ final class LinkWindow {
   private static final long MAX_UNEXPLAINED_LATENCY_MICROS = 200 * MILLISECOND;
   private static final double FULL_RATE_SHARE = 0.6;
   private static final long RATE_SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
-  private static final long LARGE_BATCH_BYTES = 256 << 10;
   private static final int REQUESTS_PER_WINDOW = 8;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
@@ -52,7 +51,6 @@ final class LinkWindow {
   private double arrivalBytesPerSecond;
   private double peakBytesPerSecond;
   private long rateSampledAt;
-  private long latencyMicros;
   private long answeredAt;
   private long usedAt;
 
@@ -87,7 +85,7 @@ final class LinkWindow {
         || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
-    if ((inFlightBytes < computeWindowBytes() && isRequestDue()) || isLargeBatchEnding()) {
+    if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
       return true;
     }
     // A window that is mostly unused is unproven, even if its pace delays a burst of requests.
@@ -124,7 +122,6 @@ final class LinkWindow {
         arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
             + answer.length() * (SECOND / timeConstantMicros);
     answeredAt = context.getNow();
-    latencyMicros = answer.latencyMicros();
     sampleRate();
     limit.onAnswer(answer.latencyMicros());
     // A large answer delays the pings by itself. Only the time that it has waited shows a queue.
@@ -151,17 +148,6 @@ final class LinkWindow {
             * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
             * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
             / SECOND);
-  }
-
-  /**
-   * A batch that exceeds the window is alone in flight. The next request precedes its expected
-   * arrival by two round trips, so the link stays busy while TCP repairs its last segments.
-   */
-  private boolean isLargeBatchEnding() {
-    return lastRequestBytes > Math.max(LARGE_BATCH_BYTES, controller.getWindowBytes())
-        && inFlightBytes < 3 * lastRequestBytes / 2
-        && latencyMicros > 4 * roundTripMicros
-        && context.getAge(usedAt) > latencyMicros - 2 * roundTripMicros;
   }
 
   private void sampleRate() {
