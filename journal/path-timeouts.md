@@ -124,6 +124,19 @@ The cells of 1 s and 3 s ran on 4 cores. The others ran on 32 cores with their d
 | `loss-begins` | 0.89, 1.07 | 0.81, 1.07 |
 | `queue-shrinks` | 0.92, 1.07 | 0.89, 1.07 |
 
+After those changes, on 4 cores of which the host took 20 to 55%, with several cells at once. Each pair is one run.
+
+| Cell | Runs | What stands in the way |
+|---|---|---|
+| `large-messages-1M`, before the repetition of lost requests | 0.92, 1.10; 0.94, 1.09; 0.96, 1.09; **0.69**, 1.30 | BBR overflows the queue of 12 KB, so connections lose their retransmissions and are replaced in most runs |
+| `large-messages-loss1-10M` | 0.84, 1.09; **0.79**, 1.06; **0.70**, 1.09 | One batch is in flight. It takes 1.0 to 1.1 s where the link needs 0.83 s, since the request and the repair of the last segments are not overlapped. |
+| `loss2-600ms-10M` | 0.86, 1.08 | The first 8 s stay under 2.3 Mbit/s |
+| `shallow-80ms-50M` | 0.91, 1.06 | No queue shows, so the window grows to 3 MB, six times the path's, and answers wait 1 s in sockets |
+| `delay-rises` | **0.74**, 1.07 | The route was detected in 2 s. For 10 s more the link carried about 1 Mbit/s, while answers took up to 4.7 s with no queue. We suspect BBR's old minimum of the round trip. |
+
+The commit "Request the next large batch before the current one has arrived" overlapped two batches by two round trips, and is reverted. `large-messages-loss1-10M` had 0.79 and 0.80,
+which is within the runs above, and `large-messages-1M` had 0.76 and 1.30, with one batch sent twice.
+
 ## Live traffic
 
 `bin/lossy-run` at 2,000 msg/s on 12 cores, one run each; the worst p99 of three intervals, in ms. Beside 70 starting JVMs, both cases failed with the present code.
@@ -137,10 +150,10 @@ The cells of 1 s and 3 s ran on 4 cores. The others ran on 32 cores with their d
 
 - Expired flows may take about 100 ms longer to replace, since the other connections of a peer now open only after the race. One run does not separate that from noise.
 - 1% loss at 30,000 msg/s was not run again.
-- The matrix has not run in full without the reverted change. Five cells miss in some runs. In a failed run of `large-messages-1M`, the batches were recent enough for the live lane, and the receiving site's view split. The other four were not traced.
+- The matrix has not run in full on the present code, and `80ms-1G` not again. Cells miss in some runs. In a failed run of `large-messages-1M`, the batches were recent enough for the live lane, and the receiving site's view split.
 - A new detour gets a full first window. One of 125 KB/s was asked for 860 KB before it counted as narrow, and the direct link then idled for about 2 s.
 - The owners of a site take equal shares, while BBR divides a link unequally among their connections. That may be why a long link was at times half idle with no queue.
-- Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. Three runs on overloaded cores had 1 to 4 view changes, and the last two 1.4 and 1.5 times the payload. In those two, the connections of the server that sent little were replaced twice. Idle cores were not tried again.
+- Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. Three runs on overloaded cores had 1 to 4 view changes, and the last two 1.4 and 1.5 times the payload. In those two, the connections of the server that sent little were replaced twice. Of six later runs, two passed with 1.1 times and no view change. Four, beside two other clusters, had 2 to 5 view changes and 1.6 to 1.8 times; the logs of two show task waits of 55 to 205 ms.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons
   view changes after the other site's leader has died. The cause was not traced further.
 - A batch is the unit of transfer. A link that never stays up for one batch, 8 s for 1 MB at 1 Mbit/s, makes no progress.
