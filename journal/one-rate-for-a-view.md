@@ -2,5 +2,83 @@
 
 ## Problem
 
-On [320 machines](range-fetch-on-machines.md) two merges did not end within twice their limit, although the hosts were 45% idle.
-The records show that the transfer, whose lead followed the rate of delivery, caused the slow start and the oscillation.
+On [320 machines](range-fetch-on-machines.md) two merges did not end within twice their limit, although the hosts were 45% idle. Backlog waited over 90% of the time for its view's grant.
+Each server had a window and a rate limit, divided them among the streams, and reported a position in each. The view followed a quantile of those positions.
+
+## What set the grant
+
+The figures are medians over the 146 servers that lacked most after the even split, from their samples and logs. We had blamed the rate limit's noise, and the lowest of many limits. That was the lesser cause.
+
+| Period | Observation | Reading |
+|---|---|---|
+| 5 to 15 s after the heal | Backlog was delivered at 13 to 42 MiB/s of work. The limit was 125 to 165, the window 66 to 117 MiB, and the congestion under 20%. | Neither controller bound. A grant is also at most what a site has stored. |
+| The same | The transfer ran at 8 to 134 MB/s in successive seconds, with a mean of 49. The other side sent 62. | It was allowed to lead by 2 s of the rate of **delivery**. We infer that a request, a relay, a sync and a grant took nearly that long, so the loop's gain was about 1. The ramp took as long as the lead's growth to 5 s. |
+| 17 to 94 s | The transfer swung between 0 and 206 MB/s, with a period of about 6 s. | A lead of 5 s times the peak rate makes a fivefold burst of the transfer from each burst of delivery. |
+| The same | The busy lag had peaks of 600 to 1,100 ms. Its correlation with the transfer was 0.86, and with delivery 0.69. | The transfer caused the congestion, and the limit cut delivery, by up to a factor of ten. The lead then shrank, and the transfer stopped for 1 to 2 s. |
+| The same | The site of two lacked ranges in many seconds, with over 2 of 6 cores idle. | It was not starved. It took each burst over the wide area with two servers. |
+
+The status could not show this: a server counted as waiting for others whenever its own grant was one message ahead.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the positions, and move the rate limit to the transfer | Not built. Delivery after a stall would be bound only by a window that had grown to 1.7 s of the rate, and the streams' shares would stay. |
+| Grants as timestamps of the backlog | Not built. It needs no shares, but a wrong clock would slow a merge. |
+| A quantile of the servers' rates | Not built. A rate is as noisy as its last sample, and the quantile is biased downwards. A lag is an integral, as a position is. |
+| **One rate, from a quantile of the lags** | Chosen |
+
+A grant now says only that the sites have a batch. Every member computes the same rate from the same two numbers, and takes tokens for each batch of backlog, whichever stream it is of.
+A batch that another member has delivered is free but takes tokens too, so the view moves with its fastest bucket. We had rejected the view's lag earlier since it would double the loop. It does not if it replaces the positions.
+The transfer's lead is a second bucket, at 1.25 times that rate. Three controllers and the shares became one controller, in the same number of lines.
+
+A side stream no longer waits a round for its grant, which fixed [a chain of held messages](bugs/time-5-chain-of-side-streams.md).
+
+## The control law
+
+| Version | Result |
+|---|---|
+| A PI controller on the lag (b4363ac9) | The steady state was right, but the slow start overshot. Five of 13 scenarios with slow subscribers failed, with a p99 of 0.4 to 1.7 s. |
+| A ceiling of twice the processed rate | Three of four of those still failed. The lag is the age of the oldest batch, and so shows a growing queue late. |
+| A window on the work that the subscribers have not reached, as the proportional term (1c88a141) | All 13 passed. The railway benchmark **fell to 1.29 to 1.53 million msg/s.** The lag included that of live delivery, whose peaks of 40 to 190 ms ended the slow start at a twentieth of the capacity. |
+| That lag counts as congestion, by its mean. The slow start ends only with a lasting lag (e7a50f78). | With the next row, 1.84 and 1.90 million |
+| Twice the integral gain, no fall while subscribers pause, and a lower ceiling (84a6f407) | A large view had gained only 3% a second at a congestion of 45%. |
+| The processed rate as a mean over 165 ms, and not 55 | Rejected. The rate grew more slowly, and a subscriber that resumed was overrun. It did not prevent the burst that it was meant for, which came from the transfer. |
+| A site grants what more than two thirds of it have, and not its median (afe0fdf0) | One of three servers had lacked a range for 200 ms, and its live messages had waited for it. |
+
+## Simulated hosts
+
+The earlier simulation had missed the fault, since at its 130 msg/s no limit in bytes ever binds. For these runs the minimum leads and the initial rates were divided by 256, the ratio of its load to the real one.
+That is a change to the source, and is not committed. `LoadedMerge` has 84 pausing hosts in 14 sites, one of 2 servers, and a split of 20 s. Each row is one seed, and a run takes 8 to 20 minutes.
+The old version then shows stalls of several seconds, and waits for its grant as on the machines. It does not show their slow start in full, since it has no tunnels on the hosts' cores. 320 servers were not simulated.
+
+SIMTABLE
+
+## The railway benchmark
+
+`bin/benchmark merge --railway --generate --messages 20000000` on 32 cores. **The change gains nothing here.** The first run on a fresh machine is much slower, and the slow runs that had suggested a slow ramp were probably such.
+
+| Version | Million msg/s | Thousand messages in seconds 2, 3 and 4 | Live p99, ms |
+|---|---|---|---|
+| Before, alternating with the next row | 0.90 (first), 1.87, 2.00 | 519, 1,190, 2,062; 339, 1,589, 2,071 | 831, 303, 241 |
+| 1c88a141 | 1.53, 1.53, 1.29 | 100, 399, 1,130 | 389, 248, 338 |
+| 84a6f407, on another machine, with other changes to the transfer | 1.16 (first), 1.84, 1.90 | 140, 770, 1,682; 140, 530, 2,141 | 594, 297, 232 |
+| That with a first rate of 150 MB/s, and not 2.4 | 1.80 | 90, 1,000, 1,732 | 264 |
+| That with a target of 100 ms; with both | 1.85; 1.90 | 100, 759, 1,819; 110, 1,019, 1,771 | 330; 356 |
+
+From the third second on, the limit is two to four times the rate. Neither the first rate nor the target matters, so the transfer sets the ramp. It begins half a second later than before, which we did not trace.
+
+## Other faults that the change of timing exposed
+
+| Fault | Evidence | Change |
+|---|---|---|
+| Admission had a limit cycle on a full link. After a deep cut its slow start returned at once, and reached four times the link's rate. | `fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` failed at 4 of 9 seeds, before and after. | The slow start returns at once only up to the rate that was delivered in the congestion. 10 of 10 seeds pass. |
+| A new backlog limit counted the answers to earlier requests | The transfer stopped for 2.3 s. | They do not count for 0.5 s. |
+
+## Open
+
+- A small site that stores backlog slowly still sets the grant of its view, through the faster of its servers. Nothing tells a starved host from a narrow link, for which a view must wait.
+- The minimum rate of 1.5 times the growth ignores the subscribers' lag. In the simulation it set the rate for most of the even split, and with it the latency.
+- The growth is known only 1 to 2 s after a heal, and the lead takes 20 s to reach 5 s.
+- A subscriber that takes bursts without lag raises the limit far above the mean rate, so a burst of the transfer is delivered as one.
+- `LoadedMerge` needs limits that scale with its load.

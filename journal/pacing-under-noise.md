@@ -83,8 +83,9 @@ So the lead grows to 5 s, by 15% of the rate, and a holder reads at least four r
 
 ## Open
 
+[One rate for a view](one-rate-for-a-view.md) has replaced the windows, the rate limit and the rule of the lead. The quantiles remain.
+
 - Live p99 exceeds 1 s at the hosts that are slower than the merge. Their clients must move.
 - A view waits for the links of each site, and so for a small site whose only server is starved, or waits up to 30 s for the subscribers of its failed peer.
-- The window does not count backlog that is granted and waits for the protocol thread. With two saturated receivers, live batches waited 130 to 250 ms for it.
 - A link's window starts at 128 KiB and doubles in each round trip, so a merge on 32 cores delivers almost nothing in its first second, and reaches its rate in the third or fourth.
 - All servers of a site query the holders for themselves.

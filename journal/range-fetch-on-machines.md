@@ -128,5 +128,5 @@ The 92 hosts of the first question are the smallest cluster that has shown these
 
 ## Open
 
-1. The three causes above, the ramp first.
+1. The first two causes above were [the lead of the transfer](one-rate-for-a-view.md). Their fix has not run on 320 machines.
 2. The next schedule needs 150 s after the even split and 210 s after the hot site, and flapping and overload in a run of their own.

@@ -8,8 +8,9 @@ import java.util.ArrayDeque;
 
 /**
  * The work a second at which a view delivers backlog. Lag is the integral of the excess rate, so
- * this is a PI controller on the logarithm of the rate. All members run it on the same {@link
- * MergeLoad}. See journal/one-rate-for-a-view.md.
+ * this is a PI controller on the logarithm of the rate. Its proportional term is a window on the
+ * work that the subscribers have not reached, which holds although the lag is reported late. All
+ * members run it on the same {@link MergeLoad}. See journal/one-rate-for-a-view.md.
  */
 final class MergeRate {
   private static final double MIN_TARGET_SECONDS = 0.05;
@@ -45,6 +46,7 @@ final class MergeRate {
    */
   private static final double MAX_UNPROVEN_SHARE = 1;
 
+  /** The same part after the slow start. */
   private static final double MIN_UNPROVEN_SHARE = 0.4;
 
   /** A shorter pause of the merge keeps most of the rate. */
@@ -111,30 +113,12 @@ final class MergeRate {
     double shareChange =
         idleShare > 0 ? 1 / FEEDBACK_DELAYS_TO_SLOW_START : -1 / FEEDBACK_DELAYS_TO_END_SLOW_START;
     slowStartShare = Math.clamp(slowStartShare + shareChange * seconds / feedbackSeconds, 0, 1);
-    // A large view shows an overload only after seconds, so its slow start is slower.
-    double slowStartGain =
-        SLOW_START_GAIN
-            * Math.pow(slowStartShare * idleShare * MIN_TARGET_SECONDS / targetSeconds, 2)
-            / feedbackSeconds;
     double loopSeconds = feedbackSeconds + targetSeconds;
-    double integralGain =
-        INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
-    if (integralGain < 0) {
-      // The window alone stops a merge whose subscribers pause, and a pause shows no capacity.
-      integralGain *=
-          Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
-    }
+    // A lag up to the target divides the integrated rate by this.
     double queueFactor = 1 + Math.min(lagSeconds, targetSeconds) / loopSeconds;
-    double maxRate =
-        peakRate
-            * queueFactor
-            * (1
-                + MAX_UNPROVEN_SHARE * idleShare * slowStartShare
-                + MIN_UNPROVEN_SHARE * idleShare * (1 - slowStartShare));
+    double gain = computeSlowStartGain(idleShare) + computeIntegralGain(lagSeconds, loopSeconds);
     integratedRate =
-        Math.min(
-            integratedRate * Math.exp((slowStartGain + integralGain) * seconds),
-            Math.max(initialRate * idleShare * slowStartShare, maxRate));
+        Math.min(integratedRate * Math.exp(gain * seconds), computeMaxRate(idleShare, queueFactor));
     integratedRate =
         Math.max(integratedRate, Math.max(MIN_WORK_PER_SECOND, minimumRate * queueFactor));
     double windowWork = integratedRate * loopSeconds;
@@ -152,6 +136,32 @@ final class MergeRate {
 
   long getTargetLagMicros() {
     return (long) (targetSeconds * SECOND);
+  }
+
+  /** A large view shows an overload only after seconds, so its slow start is slower. */
+  private double computeSlowStartGain(double idleShare) {
+    return SLOW_START_GAIN
+        * Math.pow(slowStartShare * idleShare * MIN_TARGET_SECONDS / targetSeconds, 2)
+        / feedbackSeconds;
+  }
+
+  /**
+   * A fall is proportional to the processed work. The window alone stops a merge whose subscribers
+   * pause, and a pause shows no capacity.
+   */
+  private double computeIntegralGain(double lagSeconds, double loopSeconds) {
+    double gain = INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
+    return gain >= 0
+        ? gain
+        : gain * Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
+  }
+
+  private double computeMaxRate(double idleShare, double queueFactor) {
+    double provenRatio =
+        1
+            + MAX_UNPROVEN_SHARE * idleShare * slowStartShare
+            + MIN_UNPROVEN_SHARE * idleShare * (1 - slowStartShare);
+    return Math.max(initialRate * idleShare * slowStartShare, peakRate * queueFactor * provenRatio);
   }
 
   private void updatePeakRate(double deliveredWork, double lagSeconds, double seconds) {

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 /**
  * Keeps a merge paced while a group that granted is replaced. A site has no group during an
  * election, and its new one is not in sync at first, so the others would deliver at once all the
- * backlog that it lacks. Grants stay where they are until a new group appears, and then its grant
- * counts at once.
+ * backlog that it lacks. Grants that have waited for a site stay where they are until a new group
+ * appears, and then its grant counts at once.
  */
 final class GrantHold {
   private static final long ELECTION_MICROS = SECOND;
