@@ -29,6 +29,9 @@ public final class MergePacer {
   /** A blocked stream is examined once in a tick. */
   private static final double BURST_SECONDS = 3.0 * Links.TICK_INTERVAL / SECOND;
 
+  /** A host that pauses ticks seldom, and would otherwise get a fraction of its rate. */
+  private static final long MAX_REFILL_MICROS = SECOND / 2;
+
   private static final double MAX_DEBT_SECONDS = 1;
   private static final double LIVE_RATE_SECONDS = 1;
 
@@ -110,6 +113,7 @@ public final class MergePacer {
   /** {@code feedbackMicros} is the time until the view's load shows a change of the rate. */
   public void tick(long feedbackMicros) {
     double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
+    double refillSeconds = Math.clamp(context.getAge(updatedAt), 1, MAX_REFILL_MICROS) / (double) SECOND;
     updatedAt = context.getNow();
     boolean merging = context.getAge(pacedAt) <= MERGE_END_TIMEOUT_MICROS;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
@@ -134,7 +138,7 @@ public final class MergePacer {
     foreignWork = 0;
     liveWork = 0;
     double workPerSecond = rate.getWorkPerSecond();
-    tokenWork = Math.min(tokenWork + workPerSecond * seconds, workPerSecond * BURST_SECONDS);
+    tokenWork = Math.min(tokenWork + workPerSecond * refillSeconds, workPerSecond * Math.max(BURST_SECONDS, refillSeconds));
     load.setMerge(merging, ownLoad, merging ? workPerSecond * demand.getBytesPerWork() : 0);
   }
 

@@ -50,6 +50,27 @@ class GrantScenarioTest {
   }
 
   @Test
+  void serversThatPauseKeepTheMinimumRate() {
+    Split split = new Split(createSettings());
+    split.scenario.startTraffic(split.origin, 100, 10, 2000);
+    split.scenario.runFor(4 * SECOND);
+    // Its lag keeps the merge at the minimum rate, which is 1,500 messages a second.
+    split.subscriber.setMessagesPerSecond(500);
+    split.heal.run();
+    split.scenario.runFor(2 * SECOND);
+    long startCount = split.server.getStatus().deliveredCount();
+
+    for (SimulatedServer server : split.simulation.getSite(1)) {
+      split.simulation.repeat(
+          () -> 200 * MILLISECOND,
+          () -> split.simulation.schedule(160 * MILLISECOND, server.pause()));
+    }
+    split.scenario.runFor(3 * SECOND);
+
+    assertThat(split.server.getStatus().deliveredCount() - startCount).isGreaterThan(3600);
+  }
+
+  @Test
   void largerMessagesLowerTheMessageRate() {
     Split split = new Split(createSettings());
     split.publishBacklog(2, 300, 0);
