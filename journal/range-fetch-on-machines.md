@@ -126,7 +126,34 @@ It refused 429,851 sends from the end of the flapping on. It did not collapse: 9
 **Question.** Do the ramp and the oscillation end with one rate for each view, and do site trees hold on real hosts? The simulator says so, but it also said so of the two earlier controllers.
 The 92 hosts of the first question are the smallest cluster that has shown these faults.
 
+Commit 67ba7abb, with an even split of 40 s at 150,000 msg/s, in one run. **The merge took 2.2 times its limit, and live p99 far exceeded 1 s.** The hypervisor withheld a core of the mean host, and over a third of the time of 55 hosts in some 10 s.
+That is twice as much as in the runs above that ended, so this one does not compare the commits.
+
+| | Steady | Merge |
+|---|---|---|
+| Backlog; limit | | 4.06 million; 40 s at a capacity of 251,000 msg/s |
+| Converged: 50%, 75%, 90% | | **86, 87 and 87 s.** Two starved hosts had not after 120 s. |
+| Stored, msg/s | 150,427 | 150,060. The run refused 361 sends. |
+| Delivered at the median server that lacked most, msg/s | 149,931 | 118,000 in the first 15 s, then 207,000 |
+| Live p50 and p99 at the median server, ms | 258, **1,090** | 305, **5,702** |
+| Cores: server; apps; tunnels and the rest | 1.03; 1.03; 0.90 | 1.24; 1.05; 1.03 |
+| Withheld by the hypervisor; idle | 0.99; 1.84 | 1.05; 1.44 |
+| The median protocol thread waited for a core | 18% | 30% |
+| Backlog waited for: the rate; the disk; a grant; a range | | 69%; 18%; 5%; 2% |
+
+**What ended.** From the 16th second on, the far side waited 2% of the time for a grant, and held 0.6 to 0.8 million messages. Its transfer ran at 46 to 115 MB/s in four of five seconds; on 320 machines that range had been 5 to 158.
+
+**What did not.** The backlog still grew for 15 s, by 0.5 million. The view's congestion averaged 100% in that time, so the minimum rate yielded. We did not separate the causes: cold code, new connections, or the transfer that built its lead.
+Later it averaged 78% for a target of 60%, and the rate stayed near its minimum. The subscribers' lag averaged 41 ms for a target of 160, and did not limit it. At 207,000 msg/s from the start, the merge would have taken 71 s.
+
+**Latency.** The late messages came mostly from the publishers on starved hosts. Without the 59 hosts that the verdict excludes, and their publishers, 1% of the messages were over 1 s late at 2 to 33 servers in each 10 s of the merge.
+
+**The tail.** site1-23 lost 3.5 to 4.3 of its 6 cores for 40 s, left its view, and was 31 s late. It delivered 35,000 to 150,000 msg/s, with a limit of over 200,000, and yet waited 30 to 90% of the time for tokens.
+Its bucket was refilled for only 60 ms of each pause. That [is fixed](one-rate-for-a-view.md#on-machines), and has not run on machines. Its protocol thread ran or waited for a core most of that time, so it may gain little.
+
+**Safety.** The 89 servers whose recorders finished delivered the same 30,749,665 messages, with no violation.
+
 ## Open
 
-1. The first two causes above were [the lead of the transfer](one-rate-for-a-view.md). Their fix has not run on 320 machines.
+1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.
 2. The next schedule needs 150 s after the even split and 210 s after the hot site, and flapping and overload in a run of their own.

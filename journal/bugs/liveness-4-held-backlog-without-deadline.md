@@ -14,4 +14,4 @@ Side streams count like the others.
 
 ## Tests
 
-`StreamGrantTest`.
+`BacklogDemandTest`.

@@ -113,7 +113,8 @@ public final class MergePacer {
   /** {@code feedbackMicros} is the time until the view's load shows a change of the rate. */
   public void tick(long feedbackMicros) {
     double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
-    double refillSeconds = Math.clamp(context.getAge(updatedAt), 1, MAX_REFILL_MICROS) / (double) SECOND;
+    double refillSeconds =
+        Math.clamp(context.getAge(updatedAt), 1, MAX_REFILL_MICROS) / (double) SECOND;
     updatedAt = context.getNow();
     boolean merging = context.getAge(pacedAt) <= MERGE_END_TIMEOUT_MICROS;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
@@ -138,7 +139,10 @@ public final class MergePacer {
     foreignWork = 0;
     liveWork = 0;
     double workPerSecond = rate.getWorkPerSecond();
-    tokenWork = Math.min(tokenWork + workPerSecond * refillSeconds, workPerSecond * Math.max(BURST_SECONDS, refillSeconds));
+    tokenWork =
+        Math.min(
+            tokenWork + workPerSecond * refillSeconds,
+            workPerSecond * Math.max(BURST_SECONDS, refillSeconds));
     load.setMerge(merging, ownLoad, merging ? workPerSecond * demand.getBytesPerWork() : 0);
   }
 

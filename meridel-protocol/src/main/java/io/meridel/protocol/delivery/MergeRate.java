@@ -150,10 +150,13 @@ final class MergeRate {
    * pause, and a pause shows no capacity.
    */
   private double computeIntegralGain(double lagSeconds, double loopSeconds) {
-    double gain = INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
+    double gain =
+        INTEGRAL_GAIN * (targetSeconds - lagSeconds) / (loopSeconds * (loopSeconds + lagSeconds));
     return gain >= 0
         ? gain
-        : gain * Math.min(1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
+        : gain
+            * Math.min(
+                1, processedRate * (loopSeconds + lagSeconds) / (integratedRate * loopSeconds));
   }
 
   private double computeMaxRate(double idleShare, double queueFactor) {
