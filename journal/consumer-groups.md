@@ -60,6 +60,7 @@ The bound of an eighth was chosen by that count of bytes, and no other was measu
   That member also got `onAssigned` after it resumed, so that callback now needs a valid lease, as a message does.
   Without partitions, `--ack stdin` acknowledged any token of the cluster, and now only what printed cursors cover.
 - 8 of the first 101 seeds of `bin/simulate --consumers` failed, each by the workload's own checks. Seven compared the published cursors of copies that only follow, which do not publish again. In one, the final checks began while the group still read its backlog from slow disks.
+- Seed 322 showed that a server could assign an expired member's partitions before it told that member. It now tells it first.
 - Review, not a test, found that a second member's join made the shared attachment unconfirmed. A name that was created twice could then go back without ending the first member, whose cursors would have skipped the earlier start's messages.
 
 ## Open

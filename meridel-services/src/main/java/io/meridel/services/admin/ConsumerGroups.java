@@ -151,8 +151,9 @@ public final class ConsumerGroups {
     }
 
     void endMemberships(List<Membership> ended, AdminException cause) {
-      removeMemberships(ended);
+      // The removal can assign their partitions at once, so they are told first.
       ended.forEach(membership -> membership.listener.onEnded(cause));
+      removeMemberships(ended);
     }
 
     void removeMemberships(List<Membership> removed) {
