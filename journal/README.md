@@ -26,6 +26,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Buffers under a memory limit](memory-limit.md)
 - [The bulk path](bulk-path.md)
 - [Backlog one answer at a time](backlog-by-answers.md)
+- [What bounded a merge at 2.5 million msg/s](merge-bottlenecks.md)
 - [Subscribers and live latency in a merge](subscribers-in-a-merge.md)
 - [Nothing waits for the slowest](nothing-waits-for-the-slowest.md)
 - [Pacing under noise](pacing-under-noise.md)

@@ -81,9 +81,9 @@ The 32 cores were half idle, yet 2 to 3 threads of each receiver waited for a co
 
 ## Open
 
-1. **Pacing and the ramp.** The thread now idles, and the rate swings by a factor of two. The benchmark prints what each receiver's backlog has waited for.
+1. [The next entry](merge-bottlenecks.md) has what limits the rate now.
 2. **The collector** pauses a receiver about twice a second, for 20 to 25 ms. The headers of up to a second of backlog are on the heap, at about 2 KB each. They could stay in their frames.
 3. **One core for a million is out of reach here:** sockets and the write take about 0.8, and the filtered subscribers 0.7.
-4. Each checkpoint ends the joined marks of all streams, so a third to a half of the marks' time is still for single batches. Checkpoints follow the budget, and write all active marks.
+4. Checkpoints follow the budget, and write all active marks.
 5. Delivery records repeat each header's runs, 84 MB/s at the goal, and the index copies them again. They are encoded by reflection.
 6. The default inlining was tried only in one short run, in which the compilers took 0.5 cores of each server.

@@ -132,6 +132,6 @@ In the billion, the lowest heap after a collection was 690 to 729 MB in each ful
 
 ## Open
 
-- The protocol thread is still the limit, and [the other threads](subscribers-in-a-merge.md) take 2 cores for a million.
+- The protocol thread is [still the limit](merge-bottlenecks.md), and [the other threads](subscribers-in-a-merge.md) take 2 cores for a million.
 - Live messages waited 1.3 and 1.9 s at the receivers when two of these merges ended. That was not traced.
 - No run has the railway's 150,000 live msg/s.

@@ -3,7 +3,7 @@
 ## Problem
 
 After [backlog by answers](backlog-by-answers.md), `bin/benchmark merge --railway` reached 1.6 million msg/s, and 2.6 million in a long run. We took the receiver's protocol thread for the
-only limit. To separate the data path from pacing, the runs here have `--set pacedMerges=false --generate` and 50 to 60 million messages, on 32 AMD EPYC cores. Profiles are by async-profiler.
+only limit. To separate the data path from pacing, the runs before the last table have `--set pacedMerges=false --generate` and 50 to 60 million messages, on 32 AMD EPYC cores. Profiles are by async-profiler.
 
 **The limit** is about 5 million msg/s, from a chain of three processes that only read, check, relay and write the bytes. At 4 million a receiver takes 2.3 GB/s in 67,000 batches.
 
@@ -21,7 +21,7 @@ The writes now have up to 32 MiB, which alone gained nothing that we could measu
 
 ## The protocol thread
 
-Percent of its samples. The first column is from the local machine, and the others are from 32 cores. The changes of one column were measured only together, so these shares are all that we know of each by itself.
+Percent of its samples. The first column is from 6 cores with `timeScale` 6, and the others are from 32 cores. In the last, the hypervisor withheld a tenth of the CPU time. The changes of one column were measured only together, so these shares are all that we know of each by itself.
 
 | | Before | Claims and matcher | All | Change |
 |---|---|---|---|---|
@@ -51,5 +51,45 @@ A cycle may deliver 32,768 runs in place of 16,384. In one run each, the thread 
 |---|---|
 | The JDK's default depth of inlining | 0.31 against 0.32 cores for a million on the protocol thread, and twice the compilers' time |
 | Compact object headers with a young generation of 1.5 GiB | A third of the pauses, of the same total of 1.0 s, and up to 143 ms in place of 35 |
+| A nice value of -15 for the receivers' protocol threads | Their wait for a core fell from 0.22 to 0.04. The rate was 2.40 against 2.16 million, and later 2.19 against 2.68. Other limits were in the way in both runs, so this proves nothing. |
 | A log of 16 GiB | 1.76 against 1.89 million, since tmpfs then touches new memory for longer |
 | The whole benchmark on 6 cores, as a local model | 0.1 to 0.2 million msg/s, and a profile of ticks. With `--set timeScale=6 --rate 200 --sources-per-site 2` its costs for a message are near those on 32 cores. |
+
+## Whole merges, with pacing
+
+One machine ran f3da2012, which also has [one rate for a view](one-rate-for-a-view.md), alternately with 0.3.0 (68df92db). [The manual](../docs/merges.md#without-a-cap) has all runs. **The goals of 4 million msg/s, 250 ms and one core are missed.**
+Receivers were not timed apart. The figures of threads are of the first.
+
+| | 40 million stored | | | 200 million generated | 0.3.0, 40 million stored |
+|---|---|---|---|---|---|
+| Seconds | 23.6 | 15.6 | 15.2 | 59.0 | 54.2, 49.1, 50.2 |
+| Times the limit of 5 million msg/s | 3.0 | 2.0 | 1.9 | 1.5 | 6.8, 6.1, 6.3 |
+| Thousand msg/s in the median second | 1,390 | 2,910 | 3,240 | 3,520 | |
+| Seconds of waiting for the protocol thread | 7.6 | 8.0 | 10.7 | 45.8 | |
+| For the rate or a grant | 10.1 | 4.5 | 2.4 | 6.8 | |
+| For the disk or a second copy | 3.4 | 2.7 | 1.6 | 6.1 | |
+| Protocol thread on a core | 0.51 | 0.61 | 0.61 | 0.63 | 0.70 to 0.74 |
+| That thread waiting for a core | 0.13 | 0.22 | 0.23 | 0.28 | |
+| Seconds of collector pauses, at the server with the most | 1.4 | 0.9 | 1.0 | 2.7 | 1.6 to 1.7 |
+| **Cores for a million msg/s** | 3.28 | 2.34 | 2.28 | 2.01 | 4.4 to 4.7 |
+| Peer sockets | 1.06 | 0.72 | 0.68 | 0.63 | 0.73 to 0.81 |
+| Matcher and decompression | 0.64 | 0.56 | 0.57 | 0.62 | 1.0 to 1.2 |
+| Bulk writes and checkpoints | 0.63 | 0.34 | 0.31 | 0.27 | |
+| Protocol thread | 0.30 | 0.24 | 0.23 | 0.19 | 0.90 to 0.95 |
+
+## What stands in the way
+
+- **The protocol thread is full at 3.6 million msg/s, although it runs for only 63% of the time.** It waits for a core for 28%, and for the collector for about 4%. At 11 µs for a batch, a core of its own would allow about 5 million.
+  The receiver uses 6.8 cores, and 5.7 of its threads wait for one at any time. We did not find out why Linux leaves them waiting on this machine.
+- **The first 3 s deliver about 1 million messages,** in place of 10 million: connecting, finding holders, the slow start of the link's window, and compilation. So 40 million messages would need a steady 5.6 million msg/s.
+- **A new virtual machine touches memory slowly.** Each receiver first fills a log of 4 GiB on tmpfs, a cache and a heap. That run spent over half of a receiver's time in the kernel.
+- **One core for a million** is less than the sockets, the write and the filtered subscribers' decompression take together, which is 1.3.
+
+`BulkTransferTest` with `-Dmeridel.scale=true` passed on f3da2012: torn tails, damage, and 30 power failures during a transfer.
+
+## Open
+
+1. A higher priority or a core of its own for the protocol thread, measured again on this code.
+2. A subscriber to everything still reads 0.9 million msg/s at a live p99 of 5.4 s. Behind the cache, the protocol thread looks up each batch several times, and decodes each journal record.
+3. With a log of 16 GiB, a step of the history floor read index blocks on the protocol thread, for 4% of its time on tmpfs. On a disk that would block it.
+4. The merge of a billion messages, and one with 50,000 live msg/s, were not repeated.
