@@ -43,6 +43,9 @@ public final class Wills {
           Comparator.comparingLong((Will will) -> will.dueAtMicros)
               .thenComparingLong(will -> will.record.epoch()));
 
+  /** Due wills of an earlier start. They keep their due times, and so their order. */
+  private final Set<Will> awaitingWholeView = new LinkedHashSet<>();
+
   /** The wills that are only in memory until the log can take them. */
   private final Set<Will> unstoredWills = new LinkedHashSet<>();
 
@@ -127,6 +130,7 @@ public final class Wills {
         willsByKey.computeIfPresent(
             record.key(), (_, wills) -> wills.remove(this) && wills.isEmpty() ? null : wills);
         scheduled.remove(this);
+        awaitingWholeView.remove(this);
         unstoredWills.remove(this);
         quota.charge(record.key().user(), -computeStoredBytes());
         onEnded.run();
@@ -265,6 +269,10 @@ public final class Wills {
       storeAttemptedAtMicros = context.getNow();
       unstoredWills.removeIf(will -> will.tryStore(() -> {}));
     }
+    if (!awaitingWholeView.isEmpty() && environment.isViewWhole()) {
+      scheduled.addAll(awaitingWholeView);
+      awaitingWholeView.clear();
+    }
     while (!scheduled.isEmpty()
         && scheduled.first().dueAtMicros <= context.getNow()
         && canPublish()) {
@@ -274,7 +282,7 @@ public final class Wills {
         continue;
       } else if (will.isOrphan() && !environment.isViewWhole()) {
         // Its client has had the whole downtime to connect to any of the absent servers.
-        will.schedule(Context.SECOND, will.onDue);
+        awaitingWholeView.add(will);
         continue;
       }
       environment.awaitSites(
