@@ -60,5 +60,5 @@ under five members and a contested assignment follows. Neither rule checks the o
 
 - Finding 2 has no regression test, and occurred in only one of three runs before its fix.
 - Over HTTP, a trimmed start time first gets a `progress` event with an early cursor, and then `cursor_trimmed`. A client that fails over resumes from that cursor and not from the time. It can
-  then get older messages, or be refused by a server that has all the newer ones.
+  then get older messages, or be refused by a server that has all the newer ones. Fixed since: that first event has no id.
 - Not run: exactly-once effects with `TrackUsage`, a browser, `from=state` under faults, skewed clocks, finalization by a retirement, a rollback between two builds with feature levels, and MQTT sessions in the upgrade.

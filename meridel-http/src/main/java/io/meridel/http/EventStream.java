@@ -44,11 +44,19 @@ final class EventStream implements Subscriber.Sink {
   /** The output that does not wait for {@link #isReady}, and so can arrive during another. */
   private final ArrayDeque<Output> outputs = new ArrayDeque<>(2);
 
-  /** Whether the start event is a {@code state}, which is already queued. */
-  private final boolean startsWithState;
+  private final Opening opening;
 
   private boolean hasWritten;
   private boolean failed;
+
+  /** The event that marks the start. */
+  private enum Opening {
+    CURSOR,
+    /** It is already queued when the subscriber opens. */
+    STATE,
+    /** It has no id. If the time is trimmed here, its cursor is too early for another server. */
+    TIME
+  }
 
   private record Output(JsonBody body, long keptBytes, boolean last) {}
 
@@ -56,14 +64,14 @@ final class EventStream implements Subscriber.Sink {
   private record Options(List<SubjectFilter> filters, boolean withViews, long subscriberId) {}
 
   private EventStream(
-      Exchange exchange, Options options, Subscription.Start start, boolean startsWithState) {
+      Exchange exchange, Options options, Subscription.Start start, Opening opening) {
     this.exchange = exchange;
     this.services = exchange.api.services;
     this.client = exchange.client;
     this.writer = exchange.apiClient.writer;
     this.subscriberId = options.subscriberId;
     this.start = start;
-    this.startsWithState = startsWithState;
+    this.opening = opening;
     subscriber =
         new Subscriber(
             services,
@@ -90,16 +98,20 @@ final class EventStream implements Subscriber.Sink {
           options.filters,
           values ->
               new EventStream(
-                      exchange, options, new Subscription.Start.After(values.getCursor()), true)
+                      exchange,
+                      options,
+                      new Subscription.Start.After(values.getCursor()),
+                      Opening.STATE)
                   .begin(values));
     } else if (lastEventId.isEmpty() && Timestamps.isTime(from)) {
       exchange.awaitResult(
           exchange.api.services.getQueries().findCursorAt(Query.parseTime("from", from)),
           cursor ->
-              new EventStream(exchange, options, new Subscription.Start.After(cursor), false)
+              new EventStream(exchange, options, new Subscription.Start.After(cursor), Opening.TIME)
                   .begin(null));
     } else {
-      new EventStream(exchange, options, parseStart(exchange.api, lastEventId, from), false)
+      new EventStream(
+              exchange, options, parseStart(exchange.api, lastEventId, from), Opening.CURSOR)
           .begin(null);
     }
   }
@@ -120,8 +132,10 @@ final class EventStream implements Subscriber.Sink {
                   selection.computeBytes()),
               selection.computeBytes());
       case Delivery.Opened(Frontier cursor) -> {
-        if (!startsWithState) {
+        if (opening == Opening.CURSOR) {
           sendCursor(start.isGap(cursor) ? "gap" : "progress", cursor);
+        } else if (opening == Opening.TIME) {
+          sendNotice("waiting", "");
         }
       }
       case Delivery.Progress(Frontier cursor) -> sendCursor("progress", cursor);

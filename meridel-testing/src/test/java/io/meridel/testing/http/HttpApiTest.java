@@ -115,6 +115,7 @@ class HttpApiTest {
     try (Curl.Stream stream = server.subscribe("subject=timed&from=" + time)) {
       stream.waitForPayload("after");
       assertThat(stream.getPayloads()).containsExactly("after");
+      assertThat(stream.getEvents().getFirst().id()).as("id of the opening event").isNull();
     }
   }
 
