@@ -101,6 +101,7 @@ From the third second on, the limit is two to four times the rate. Neither the f
 | Fault | Evidence | Change |
 |---|---|---|
 | Admission had a limit cycle on a full link. After a deep cut its slow start returned at once, and reached four times the link's rate. | `fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` failed at 4 of 9 seeds, before and after. | The slow start returns at once only up to the rate that was delivered in the congestion. 10 of 10 seeds pass. |
+| In an overload, a server whose producers never waited learned their rate as the earlier load, and ignored the lag of busy sites | Two of nine servers stored 2.7 times as much for each producer, and refused nothing. Three stronger fairness terms changed nothing. | No rate is learned, and a higher one is excess, while that lag exceeds half of its target. This has not run on machines. |
 | A new backlog limit counted the answers to earlier requests | The transfer stopped for 2.3 s. | They do not count for 0.5 s. |
 
 ## Open

@@ -118,6 +118,9 @@ public final class AdmissionControl {
   public void tick() {
     long elapsedMicros = context.getAge(tickedAt);
     tickedAt = context.getNow();
+    rates.setViewOverloaded(
+        EXCESS_LAG_WEIGHT * context.getLoad().getSiteLagMicros() / LAG_PER_DELAY
+            > RateController.TARGET_DELAY_MICROS / 2.0 + computeRelayDelayMicros());
     rates.advanceTime(
         elapsedMicros,
         RateController.TARGET_DELAY_MICROS + computePropagationMicros(),

@@ -19,6 +19,7 @@ final class ProducerRates {
   private double producerRate;
   private double waitingShare;
   private double unthrottledRate;
+  private boolean viewOverloaded;
 
   void addBytes(FairQueue.Flow producer, int byteCount) {
     long[] recentBytes = bytesByProducer.computeIfAbsent(producer, _ -> new long[1]);
@@ -59,10 +60,17 @@ final class ProducerRates {
   }
 
   /**
-   * Returns whether producers keep waiting, at a rate well above the last one that needed no wait.
+   * Returns whether producers keep waiting or the view is overloaded, at a rate well above the last
+   * one that flowed without either.
    */
   boolean hasExcessLoad() {
-    return waitingShare > 0.5 && totalRate > 1.25 * unthrottledRate + MIN_EXCESS_BYTES_PER_SECOND;
+    return (waitingShare > 0.5 || viewOverloaded)
+        && totalRate > 1.25 * unthrottledRate + MIN_EXCESS_BYTES_PER_SECOND;
+  }
+
+  /** A rate that flows only because other servers yield must not count as the earlier load. */
+  void setViewOverloaded(boolean overloaded) {
+    viewOverloaded = overloaded;
   }
 
   private static double computeAverage(
@@ -86,7 +94,7 @@ final class ProducerRates {
     totalRate = computeRate(totalRate, stepBytes, elapsedMicros, feedbackMicros);
     refusedRate = computeRate(refusedRate, refusedStepBytes, elapsedMicros, feedbackMicros);
     waitingShare = computeAverage(waitingShare, hasWaitingProducer ? 1 : 0, elapsedMicros, SECOND);
-    if (!hasWaitingProducer && waitingShare < 0.5) {
+    if (!hasWaitingProducer && waitingShare < 0.5 && !viewOverloaded) {
       unthrottledRate = computeAverage(unthrottledRate, totalRate, elapsedMicros, 3 * SECOND);
     }
     stepBytes = 0;
