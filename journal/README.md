@@ -144,6 +144,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Check of backlog by answers, the appended manifest and the direct failover](check-of-answers-manifest-and-failover.md)
 - [Independent check of the outbox](check-of-the-outbox.md)
 - [Check of consumer groups, the HTTP API and upgrades](check-of-groups-http-and-upgrades.md)
+- [Check of the merge rate and the site trees](check-of-merge-rate-and-site-trees.md)
 - [Reviews of changes to the fault tests](fault-test-review.md)
 - [Review of the tests that changed since 0.3.0](review-of-changed-tests.md)
 - [Contradictions in the manual of 0.2.0](contradictions-in-the-manual.md)
