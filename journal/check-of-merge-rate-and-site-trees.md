@@ -30,7 +30,7 @@ At 9f828459, seeds 7310001 to 7310200 pass, and so do 7330001 to 7330080 with `-
 |---|---|
 | 7320022 | A durable subscription pins two full logs. It passes at 0310e1d2, and fails from its successor 10e228d8 to 9c868e9b. An attachment now always waits for an exchange of cursors, and the simulated app replaces it every 100 ms. It passes if the app waits for a pending attachment. |
 | 7320011 | It passes with that app too. |
-| 7320041 | **Another cause.** Two servers stay behind, and pin the full logs of the other four. No durable subscription pins them. It passes at 0310e1d2, and fails at 9c868e9b. |
+| 7320041 | **The merge rate stays near its minimum.** Two servers, each alone in a view, wait for a rate of 7 and 17 KB/s at a congestion of 295%, and pin the full logs of the other four. Presumably their own delivery lag counts as that congestion. It passes at 0310e1d2, and fails at 9c868e9b. |
 | 7320010 | Not examined |
 
 ## Changed tests
