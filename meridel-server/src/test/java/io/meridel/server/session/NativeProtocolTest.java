@@ -135,9 +135,11 @@ class NativeProtocolTest {
     for (int count = 0; count < maxSockets; count++) {
       server.connectNative();
     }
-    assertThat(server.connectNative().getInputStream().read()).isEqualTo(-1);
+    // The kernel can queue a later connection for accept() before an earlier one.
     server.waitUntil(
         "the other sockets are open", () -> server.getUsage().connectionCount() == maxSockets);
+    assertThat(server.connectNative().getInputStream().read()).isEqualTo(-1);
+    assertThat(server.getUsage().connectionCount()).isEqualTo(maxSockets);
   }
 
   @Test
