@@ -134,7 +134,7 @@ public final class AdmissionControl {
     long rawDelayMicros =
         acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
     double scaledDelayMicros = rawDelayMicros / computeToleranceFactor();
-    context.getLoad().setCongestionRatio(scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
+    context.getLoad().setCongestionRatio(areSitePeersFull() ? 0 : scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
     if (context.getLoad().isMerging() && !rates.hasExcessLoad()) {
       long relayDelayMicros = computeRelayDelayMicros();
       scaledDelayMicros =
@@ -308,6 +308,12 @@ public final class AdmissionControl {
     double sizeRatio =
         Math.max(1, (double) links.getRoster().getMembers().size() / SMALL_CLUSTER_SIZE);
     return (long) (Math.log(sizeRatio) / Math.log(2) * RELAY_DELAY_MICROS);
+  }
+
+  /** Sends then wait for space, which a slower merge would keep pinned for longer. */
+  private boolean areSitePeersFull() {
+    return !links.getLiveSitePeers().isEmpty()
+        && links.getLiveSitePeers().stream().allMatch(peer -> peer.getState().freePermille() == 0);
   }
 
   /** Returns the delay that less load would not remove: distant custodians, and slow disks. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An app with a durable subscription, which moves between servers. At each attachment its cursor
@@ -40,6 +41,9 @@ final class SimulatedDurable {
   private final Map<SimulatedServer, String> lastRecordByServer = new HashMap<>();
   private Frontier acknowledged = Frontier.EMPTY;
 
+  /** An attachment takes a round trip, and a newer one at the same process would end it. */
+  private @Nullable ServerProcess attachingProcess;
+
   SimulatedDurable(Simulation simulation, String name) {
     this.simulation = simulation;
     this.name = name;
@@ -48,7 +52,7 @@ final class SimulatedDurable {
   /** Attaches at {@code server}, and acknowledges all that it has delivered. */
   void visit(SimulatedServer server) {
     ServerProcess process = server.getProcess();
-    if (process == null) {
+    if (process == null || process.equals(attachingProcess)) {
       return;
     }
     process.execute(
@@ -79,6 +83,7 @@ final class SimulatedDurable {
                 new DurableSubscriptions.Attachment() {
                   @Override
                   public void onAttached(Frontier cursor, boolean afterGap) {
+ attachingProcess = null;
                     process.execute(
                         () -> {
                           checkCovered(node, confirmed, cursor, "rewinds");
@@ -90,10 +95,12 @@ final class SimulatedDurable {
 
                   @Override
                   public void onEnded(AdminException cause) {
+ attachingProcess = null;
                     simulation.getCounters().increment("durable attachments ended");
                   }
                 })
             .identity());
+ attachingProcess = process;
   }
 
   /** Returns false if {@code server} is unavailable, which it may be only while it catches up. */
