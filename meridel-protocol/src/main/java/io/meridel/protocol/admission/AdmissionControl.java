@@ -134,7 +134,10 @@ public final class AdmissionControl {
     long rawDelayMicros =
         acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
     double scaledDelayMicros = rawDelayMicros / computeToleranceFactor();
-    context.getLoad().setCongestionRatio(areSitePeersFull() ? 0 : scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
+    context
+        .getLoad()
+        .setCongestionRatio(
+            areSitePeersFull() ? 0 : scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
     if (context.getLoad().isMerging() && !rates.hasExcessLoad()) {
       long relayDelayMicros = computeRelayDelayMicros();
       scaledDelayMicros =

@@ -83,7 +83,7 @@ final class SimulatedDurable {
                 new DurableSubscriptions.Attachment() {
                   @Override
                   public void onAttached(Frontier cursor, boolean afterGap) {
- attachingProcess = null;
+                    attachingProcess = null;
                     process.execute(
                         () -> {
                           checkCovered(node, confirmed, cursor, "rewinds");
@@ -95,12 +95,12 @@ final class SimulatedDurable {
 
                   @Override
                   public void onEnded(AdminException cause) {
- attachingProcess = null;
+                    attachingProcess = null;
                     simulation.getCounters().increment("durable attachments ended");
                   }
                 })
             .identity());
- attachingProcess = process;
+    attachingProcess = process;
   }
 
   /** Returns false if {@code server} is unavailable, which it may be only while it catches up. */
