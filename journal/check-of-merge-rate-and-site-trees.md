@@ -30,8 +30,11 @@ At 9f828459, seeds 7310001 to 7310200 pass, and so do 7330001 to 7330080 with `-
 |---|---|
 | 7320022 | A durable subscription pins two full logs. It passes at 0310e1d2, and fails from its successor 10e228d8 to 9c868e9b. An attachment now always waits for an exchange of cursors, and the simulated app replaces it every 100 ms. It passes if the app waits for a pending attachment. |
 | 7320011 | It passes with that app too. |
-| 7320041 | **The merge rate stays near its minimum.** Two servers, each alone in a view, wait for a rate of 7 and 17 KB/s at a congestion of 295%, and pin the full logs of the other four. Presumably their own delivery lag counts as that congestion. It passes at 0310e1d2, and fails at 9c868e9b. |
+| 7320041 | **The merge rate stays near its minimum.** Two servers, each alone in a view, wait for a rate of 7 and 17 KB/s at a congestion of 295%, and pin the full logs of the other four. We first blamed their delivery lag, which was 0. The congestion was a sequencing delay of 16 s, of sends that waited for those full logs. It passes at 0310e1d2, and fails at 9c868e9b. |
 | 7320010 | Not examined |
+
+**Fixes.** A server whose site peers are all full reports no congestion to the merge. The simulated app waits for its pending attachment; the tester proposed that change of the workload, and another model checked it.
+With both, all 60 seeds pass. Full logs at only some peers, or at another site, can still slow a merge in this way.
 
 ## Changed tests
 

@@ -49,3 +49,4 @@ first version did not converge, long after the finalization: of two servers, one
 
 - A build whose `initialLevel` is above 1 must refuse a directory of a lower level. No such build exists yet.
 - The old build of `RollingUpgradeTest` in `bin/test` has the same classes as the new one, so it would not notice new bytes at level 1. `GoldenBytesTest` notices a changed type, but not one of level 2 that is written too early.
+- The p99 of 1 s held in three runs of `bin/fault-runs upgrade` on 22 idle cores. It failed in one run on three saturated cores, with 1.95 s in the worst interval.
