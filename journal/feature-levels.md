@@ -45,6 +45,11 @@ first version did not converge, long after the finalization: of two servers, one
 - One `RequestTracker`. `CoverageSurvey`, `HolderQueries`, `CursorExchange`, `ReplicationSurvey` and `FrontierQueries` share an id and a map, about six lines each. What counts as an answer, when it
   expires and whom to ask next differs in all five, and is most of their code.
 
+## Speed
+
+The live benchmark ran alternately before the split into modules (68185318) and at ef88eaf4, on 32 cores of a contended host, with two trials of 6 s.
+It sustained at least 283,000, then 396,000 and at least 365,000 msg/s before, and 635,000, 469,000 and at least 399,000 after. That shows no loss, and is too noisy to show a gain.
+
 ## Open
 
 - A build whose `initialLevel` is above 1 must refuse a directory of a lower level. No such build exists yet.
