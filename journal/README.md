@@ -15,6 +15,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Overload and merges on 88 machines](admission-on-machines.md)
 - [Range fetch and quantile pacing on machines](range-fetch-on-machines.md)
 - [Earlier figures on machines](earlier-figures-on-machines.md)
+- [Figures of earlier releases and builds](earlier-figures.md)
 - [What the fixes of 0.3.0 cost in throughput](cost-of-0.3.0.md)
 - [Three slow results, and what the machine had to do with them](machine-noise.md)
 
@@ -133,6 +134,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 ## Structure, tests and checks
 
 - [Durations, controllers and the composition root](core-structure.md)
+- [The protocol's rules and constants, in one list](rules-and-constants.md)
 - [The simulator and the history checker](simulator.md)
 - [CPU time in the simulator](simulated-cpu.md)
 - [The load generator and its measurement](load-generator.md)
