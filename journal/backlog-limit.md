@@ -2,7 +2,7 @@
 
 ## Problem
 
-A merge takes all of a link that may also carry other traffic. [Operations](../docs/operations.md#limiting-a-merge) describes the limit.
+A merge takes all of a link that may also carry other traffic. [The manual](../docs/merges.md#limiting-a-merge) describes the limit.
 
 ## Where the limit is enforced
 

@@ -41,7 +41,7 @@ A subscriber to everything costs the server little, since it gets stored batches
 
 ## Results
 
-The manual has [the figures and their method](../docs/consumer-groups.md#speed). They come from 3 shared cores.
+[The figures and their method](earlier-figures.md#consumer-groups-in-a-development-build-of-040) come from 3 shared cores.
 
 | Target | Result |
 |---|---|

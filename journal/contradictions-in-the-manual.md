@@ -7,7 +7,7 @@
 | D1 | Stable meant logged on one page, and delivered on another. | Both: [P8](../docs/concepts.md#promises) and the glossary. |
 | D2 | Deduplication has no time limit, but an old resend was refused although it was delivered. | It gets an unknown outcome ([K15](bugs/K15-expired-resend-refused.md)). |
 | D3 | A slow listener slows only itself, but also merges, by two different limits. | It blocks no other callback. Pacing protects its latency, and a separate wait its [history](../docs/retention.md#history). The effect on others is open ([K7](bugs/K7-reading-subscriber-trimmed.md)). |
-| D4 | Clocks never affect safety, but choose an MQTT session or value. The retained state is a function of the delivered set, but servers can disagree. | A clock chooses only among concurrent ones. The [two exceptions](../docs/retained.md#limits) are named, and K12 is a known issue. |
+| D4 | Clocks never affect safety, but choose an MQTT session or value. The retained state is a function of the delivered set, but servers can disagree. | A clock chooses only among concurrent ones. The [two exceptions](../docs/operations.md#lost-messages) are named, and K12 is a known issue. |
 | D5 | A subscriber is never trimmed below half of the budget, but a disconnected one is. | The [promise](../docs/retention.md#history) names that limit. |
 | D6 | A draining server serves subscribers and overload refuses nothing, but both refuse CONNECT. | A drain keeps native subscribers. Overload refuses no PUBLISH. |
 | D7 | `/ready` means caught up, but a lone server is ready. | It means caught up with the servers in reach. |

@@ -69,7 +69,7 @@ server in each 10 s, between servers that some path joined at every moment.
 | 8 | 193 ms | **3,194 ms** | **2 of 7** | 2 of 7 | 2.6 s |
 | 9 | 212 ms | 473 ms | 0 of 8 | 1 of 8 | 2.8 s |
 
-**Two of the three runs fail.** A pair counts from 5 s after its heal. In traces on a busy machine, the [paced](../docs/architecture.md#paced-merges-delivery)
+**Two of the three runs fail.** A pair counts from 5 s after its heal. In traces on a busy machine, the [paced](../docs/architecture.md#paced-merges)
 delivery of a split of 4 s took longer than that. Release 0.1.0 had no interval over 602 ms in three runs of 25 s with seed 7, on 16 cores.
 
 A reroute takes about 100 ms until a standby is known to be ahead and one round trip to fetch from it, on top of 40 ms in flight and up to

@@ -44,7 +44,7 @@ The runs after the change preceded the hard limits of move leases, except for th
 ## Open
 
 - A server pins the cursor that it has sent, and a client resumes after the one that it has received. So a subscriber that has stopped can be trimmed if its server crashes. That is the likely cause
-  of the filtered subscriber's end above, and was not verified. It stays, as a [stated limit](../docs/retention.md#limits): that subscriber lagged by over half of the budget, and was neither connected nor reading.
+  of the filtered subscriber's end above, and was not verified. It stays, as a [stated limit](../docs/retention.md#slow-subscribers): that subscriber lagged by over half of the budget, and was neither connected nor reading.
   Pinning what the client has returned credit for would remove it, but a stopped filtered subscriber, which now costs nothing, would then stop its server for 30 s.
 - A host that is merely slow sends no notice. Its subscribers have one copy of their history once it lags by half of its peers' unpinned budget.
 - A move lease can delay live traffic at a log with no free space, for up to 3 s.

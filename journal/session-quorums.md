@@ -4,7 +4,7 @@
 inferences need not agree, and mqtt-6, mqtt-7, mqtt-11 and environment-2 are four ways in which they did not. This replaces
 "Ownership" in [mqtt-sessions.md](mqtt-sessions.md).
 
-**Decision.** A quorum is the owner and one witness, or all witnesses. [The architecture](../docs/architecture.md#client-sessions-session)
+**Decision.** A quorum is the owner and one witness, or all witnesses. [The list of rules](rules-and-constants.md#client-sessions-session)
 has the steps. Two quorums share a server, whose journal orders a write and a claim, so one of the two sees the other.
 
 These options were judged by reasoning:

@@ -29,7 +29,7 @@ attempt at [time-4](time-4-full-link-of-two-sites.md), which affects views of tw
 | `fault-runs rolling` | Passed, with a worst interval of 197 ms |
 | K43's merge with a quarter of the messages, publishers and rate | Live p99 of 1,098 ms. An earlier run of 0.1.0 had 840 ms. |
 
-Later runs are in [testing](../../docs/testing.md#measured-figures), [verification](../../docs/verification.md#local-runs) and [merges](../earlier-figures.md#merges-with-thousands-of-publishers). `loaded` passes. `held` is late
+Later runs are in [testing](../earlier-figures.md#fault-runs), [verification](../earlier-figures.md#verification-local-runs) and [merges](../earlier-figures.md#merges-with-thousands-of-publishers). `loaded` passes. `held` is late
 only in the interval of a merge. In `overload` the servers' 4 cores were saturated at every rate from 1,900 msg/s on, and 0.2.0 was not run on as few. In the audits, merges of
 saturated servers ran at about 3,000 msg/s. The later audits were worse than the first, and
 the machine was slower: two minutes of the same seed then missed `P6` in 67 of 99 intervals with the first run's build (e99edb4e), and in 63 with 80518fcd. They also found [time-7](time-7-client-of-one-replaced-server.md) and [time-8](time-8-spilled-duplicates-stall-server.md).

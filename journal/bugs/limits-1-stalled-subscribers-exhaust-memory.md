@@ -13,4 +13,4 @@ limits direct memory to the heap size. The buffers' limits and the cache added u
 **Cost.** Large frames of healthy clients compete with those of stalled ones, of which one buffer's worth is closed each second.
 
 **Test.** `ClientMemoryTest.largeDeliveryWaitsWhileUnsentBytesFillTheTotal` fails without the wait. `InstallationTest` checks the launcher's option. The
-run then passed; [the manual](../../docs/client-sessions.md#memory-for-mqtt-clients) has its figures.
+run then passed; its figures are among the [earlier ones](../earlier-figures.md#memory-for-mqtt-clients).
