@@ -80,7 +80,7 @@ Its round trip is two of the five packets of a message, and about 45 of the 187 
 - If the server stores it anyway, a resend without an answer needs the site check of [ordering-8](bugs/ordering-8-failover-overtakes-cause.md). That check has a known gap in a young split of the app's own site. Today the gap covers runs of
   which no copy exists. It would then cover runs that one side has delivered after their cause, while the other side delivers them before it.
 
-A later session could accept that for messages that are not retained, and save a quarter of the CPU time. It is a change of the guarantee, and not an optimization.
+A later release could accept that for messages that are not retained, and save a quarter of the CPU time. It is a change of the guarantee, and not an optimization.
 
 ## Bulk publishers
 

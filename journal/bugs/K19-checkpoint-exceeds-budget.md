@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Recorded by the developers in random seeds; see [the accounting](../exact-accounting.md#a-checkpoint-that-outgrows-the-free-space). A scripted run shows it
+Found during development in random seeds; see [the accounting](../exact-accounting.md#a-checkpoint-that-outgrows-the-free-space). A scripted run shows it
 too: 40 durable subscriptions with filters of 1 KB, created at once while 65% of a log of 2 MiB are pinned, exceeded the budget by up to 72 KB.
 
 ## Cause

@@ -1,6 +1,6 @@
 # K20: five wrong values in the status
 
-Recorded by the developers.
+Found during development.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

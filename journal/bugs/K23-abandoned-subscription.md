@@ -6,7 +6,7 @@ Found by the project's own records. The default user can fill a log in this way.
 
 ## Cause
 
-A finite log cannot keep every unacknowledged message and go on. The brief refuses sends then, so `app` gets no default limit.
+A finite log cannot keep every unacknowledged message and go on. Promise P9 refuses sends then, so `app` gets no default limit.
 
 ## Fix
 

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Recorded by the developers. In the simulator, 8 minutes with a restart each second took the heap from 0.3 to 1.0 MB, at 392 streams.
+Found during development. In the simulator, 8 minutes with a restart each second took the heap from 0.3 to 1.0 MB, at 392 streams.
 
 ## Cause
 

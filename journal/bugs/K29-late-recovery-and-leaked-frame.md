@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Recorded by the developers: nine of 100,000 seeds failed with 0.2.0. Their numbers were not kept. With later code, seeds 4740, 8332 and 210048
+Found during development: nine of 100,000 seeds failed with 0.2.0. Their numbers were not kept. With later code, seeds 4740, 8332 and 210048
 recovered late. All three have links of 500 kB/s, which carried 2.6 to 5.8 times the bytes of all batches.
 
 ## Cause

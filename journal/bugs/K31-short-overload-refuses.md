@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Recorded by the developers ([admission](../admission.md#thousands-of-apps-on-cold-servers)). On cold or nearly saturated servers, up to 39% of
+Found during development ([admission](../admission.md#thousands-of-apps-on-cold-servers)). On cold or nearly saturated servers, up to 39% of
 the sends were refused as `overloaded`. A program that followed the manual of 0.1.0 then stopped publishing.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-K32 to K37 were recorded by the developers, and K43 and K44 were found by independent testers, models. The README lists what each shows.
+K32 to K37 were found during development, and K43 and K44 were found by independent testers, models. The [known issues](../../docs/known-issues.md) list what the open ones show.
 
 ## Causes
 

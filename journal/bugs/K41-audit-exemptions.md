@@ -2,7 +2,7 @@
 
 ## Symptom
 
-Recorded by the developers. Once any log was trimmed, the audit accepted `cursor_trimmed` from every subscriber that moves, and the loss of every
+Found during development. Once any log was trimmed, the audit accepted `cursor_trimmed` from every subscriber that moves, and the loss of every
 moving MQTT session. One wipe excused a trimmed durable subscription. `P6` applied to only 58% of the deliveries.
 
 ## Cause

@@ -33,7 +33,7 @@ Keeping it needs a refusal at every server for one client; [K8](K8-second-copy.m
 
 ## Cost
 
-A finite log must end a reader that is slower than the sends, or slow them, and the brief asks for the second. So a slow subscriber now fills its server's log, as a durable
+A finite log must end a reader that is slower than the sends, or slow them, and promise P9 asks for the second. So a slow subscriber now fills its server's log, as a durable
 subscription does, and any user who may subscribe can do that. That server's other subscribers are then late, and in a cluster of three all sends slow down. An app that
 stops has this effect for at most 30 s, in place of 0.5 to 4 s, and only if the log turns over in that time.
 
