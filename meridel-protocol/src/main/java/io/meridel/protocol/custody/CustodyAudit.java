@@ -42,6 +42,9 @@ public final class CustodyAudit {
   /** With heavy traffic, a new partner must be found before the others release their copies. */
   private static final int PARTNER_TIMEOUTS_PER_BUDGET = 8;
 
+  /** The others release by the log's growth, so that also starts rounds while a copy may be due. */
+  private static final int EARLY_ROUNDS_PER_BUDGET = 32;
+
   /** What one server has confirmed. */
   private static final class Partner {
     final RangeSet ranges = new RangeSet();
@@ -81,6 +84,7 @@ public final class CustodyAudit {
   private List<StreamRange> queriedRanges = List.of();
   private CustodyFrame.CustodyQuery query = new CustodyFrame.CustodyQuery(Ids.NONE, List.of());
   private long queriedAt;
+  private long queriedPosition;
   private long roundCount;
   private long baselineId;
 
@@ -210,10 +214,29 @@ public final class CustodyAudit {
       queriedAt = context.getNow();
       updatePartners();
       if (awaitedPeers.isEmpty() && !links.getLivePeers().isEmpty()) {
-        startRound();
+        startRound(false);
       }
       awaitedPeers.forEach(peer -> peer.send(query));
+    } else if (awaitedPeers.isEmpty() && isEarlyRoundDue()) {
+      startRound(true);
+      awaitedPeers.forEach(peer -> peer.send(query));
     }
+  }
+
+  private boolean isEarlyRoundDue() {
+    return hasLogGrown(queriedPosition, EARLY_ROUNDS_PER_BUDGET)
+        && !links.getLivePeers().isEmpty()
+        && (!restorer.isIdle()
+            || links.getLiveSitePeers().size() + 1
+                < roster.getSiteMembers(context.getSelf().site()).size());
+  }
+
+  /**
+   * Returns whether the log has grown by its budget over {@code divisor} since {@code position}.
+   */
+  private boolean hasLogGrown(long position, int divisor) {
+    return context.getLog().getAppendedPosition() - position
+        > context.getLog().getBudgetBytes() / divisor;
   }
 
   private void updatePartners() {
@@ -242,8 +265,7 @@ public final class CustodyAudit {
         markSeen(partner);
       } else if (!partner.ranges.isEmpty()
           && (context.getAge(partner.seenAt) > PARTNER_TIMEOUT_MICROS
-              || context.getLog().getAppendedPosition() - partner.seenPosition
-                  > context.getLog().getBudgetBytes() / PARTNER_TIMEOUTS_PER_BUDGET)) {
+              || hasLogGrown(partner.seenPosition, PARTNER_TIMEOUTS_PER_BUDGET))) {
         partners.remove(server);
         restorer.markAbsent(server);
         partner.ranges.listRanges().forEach(restorer::add);
@@ -267,11 +289,13 @@ public final class CustodyAudit {
     return peer != null && peer.isLive();
   }
 
-  private void startRound() {
-    promoteRecent();
+  /** An {@code early} round does not count towards the timeouts of sequencers and targets. */
+  private void startRound(boolean early) {
+    queriedPosition = context.getLog().getAppendedPosition();
+    promoteRecent(early);
     queriedRanges = unconfirmed.streamRanges().limit(MAX_RANGES_PER_ROUND).toList();
     List<CustodyFrame.Range> ranges =
-        encodeRanges(Stream.concat(queriedRanges.stream(), restorer.requestCopies().stream()));
+        encodeRanges(Stream.concat(queriedRanges.stream(), restorer.requestCopies(early).stream()));
     query = new CustodyFrame.CustodyQuery(context.generateId(), ranges);
     for (Peer peer : links.getLivePeers()) {
       if (ranges.isEmpty() ? partners.containsKey(peer.getId()) : roster.contains(peer.getId())) {
@@ -290,11 +314,11 @@ public final class CustodyAudit {
     substitutions.finishRound();
   }
 
-  private void promoteRecent() {
+  private void promoteRecent(boolean early) {
     for (StreamRange range : recent.listRanges()) {
       promote(new StreamRange(range.stream(), 1, streams.get(range.stream()).getAcknowledged()));
     }
-    if (++roundCount % UNACKNOWLEDGED_ROUNDS == 0) {
+    if (!early && ++roundCount % UNACKNOWLEDGED_ROUNDS == 0) {
       sampledRecent.forEach(this::promote);
       sampledRecent = recent.listRanges();
     }

@@ -161,11 +161,14 @@ final class CustodyRestorer {
     }
   }
 
-  /** Starts a round: requests custody of the next chunks, and returns the ranges to query. */
-  List<StreamRange> requestCopies() {
+  /**
+   * Starts a round: requests custody of the next chunks, and returns the ranges to query. An {@code
+   * early} round advances a chunk only up to its first request.
+   */
+  List<StreamRange> requestCopies(boolean early) {
     absentServers.removeIf(this::isLive);
     idleRoundsByServer.keySet().removeIf(server -> !isCatchingUp(server));
-    idleRoundsByServer.replaceAll((_, count) -> count + 1);
+    idleRoundsByServer.replaceAll((_, count) -> early ? count : count + 1);
     activeChunks.removeIf(chunk -> !missing.intersects(chunk.range));
     while (activeChunks.size() < MAX_ACTIVE_CHUNKS && !waitingChunks.isEmpty()) {
       Chunk chunk = waitingChunks.remove();
@@ -177,7 +180,9 @@ final class CustodyRestorer {
     for (Chunk chunk : List.copyOf(activeChunks)) {
       chunk.namedServers.stream().filter(roster::contains).forEach(links::require);
       boolean due =
-          chunk.namedServers.stream().noneMatch(this::isRefetching) && ++chunk.roundCount > 0;
+          (!early || chunk.roundCount <= 0)
+              && chunk.namedServers.stream().noneMatch(this::isRefetching)
+              && ++chunk.roundCount > 0;
       Peer target = due ? selectTarget(chunk) : null;
       for (StreamRange range : missing.listOverlaps(chunk.range)) {
         ranges.add(range);

@@ -1,5 +1,6 @@
 package io.meridel.testing.simulation;
 
+import static io.meridel.testing.simulation.EventQueue.MILLISECOND;
 import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,7 @@ import io.meridel.storage.BatchLocation;
 import io.meridel.storage.Log;
 import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.peer.CustodyFrame;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +87,43 @@ class CustodyScenarioTest {
       server.start();
       assertThat(SuccessiveWipes.waitForReplication(simulation, running)).isTrue();
     }
+    stopped.start();
+    scenario.finish();
+  }
+
+  /** A custodian stops, and the logs then turn over in less than the audit's interval of 1 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoRunningServersKeepEachBatchWhileLogsTurnOver(int stoppedIndex) {
+    SimulatedClient client = simulation.addClient(present.getFirst());
+    List<SentMessage> messages = new ArrayList<>();
+    for (int count = 0; count < 60; count++) {
+      messages.addAll(client.publish(1, PAYLOAD_BYTES));
+      scenario.runFor(5 * MILLISECOND);
+    }
+    simulation.waitUntil("all are stored", 5 * SECOND, messages.getLast()::isStored);
+    List<String> custodians = messages.getLast().getStoredOn();
+    SimulatedServer stopped = scenario.getServer(custodians.get(stoppedIndex));
+    SimulatedServer survivor = scenario.getServer(custodians.get(1 - stoppedIndex));
+    List<SimulatedServer> running = simulation.getServersExcept(List.of(stopped));
+    stopped.kill();
+    simulation.waitForOneView(running, 5 * SECOND);
+
+    running.forEach(server -> scenario.startTraffic(server, 100, 1, PAYLOAD_BYTES));
+    for (int millis = 10; millis <= 700; millis += 10) {
+      scenario.runFor(10 * MILLISECOND);
+      for (SentMessage message : messages) {
+        assertThat(running.stream().filter(server -> isKept(server, message)).count())
+            .as("the running servers that keep %s after %d ms", message, millis)
+            .isGreaterThanOrEqualTo(2);
+      }
+    }
+    scenario.stopTraffic();
+    assertThat(listHolders(running, messages.getLast())).hasSizeLessThan(running.size());
+
+    survivor.wipeDisk();
+    survivor.start();
+    simulation.waitUntil(survivor + " is ready", 10 * SECOND, () -> survivor.getStatus().ready());
     stopped.start();
     scenario.finish();
   }
@@ -402,15 +441,28 @@ class CustodyScenarioTest {
   private List<SimulatedServer> releaseSpareCopies(SentMessage message) {
     publishMessages(400);
     List<SimulatedServer> holders =
-        present.stream()
-            .filter(
-                server -> getLog(server).findBatch(message.stream, message.streamSequence) != null)
+        listHolders(present, message).stream()
             .sorted(Comparator.comparing(server -> !isNamed(server, message)))
             .toList();
     assertThat(holders)
         .extracting(SimulatedServer::getName)
         .containsExactlyInAnyOrderElementsOf(message.getStoredOn());
     return holders;
+  }
+
+  private static List<SimulatedServer> listHolders(
+      List<SimulatedServer> servers, SentMessage message) {
+    return servers.stream()
+        .filter(server -> getLog(server).findBatch(message.stream, message.streamSequence) != null)
+        .toList();
+  }
+
+  /** Returns whether the server's baseline covers {@code message}, or it may not release it. */
+  private static boolean isKept(SimulatedServer server, SentMessage message) {
+    var streams = ((ProtocolNode) server.getNode()).getParts().streams;
+    return streams.get(message.stream).getBaseline() >= message.streamSequence
+        || (getLog(server).findBatch(message.stream, message.streamSequence) != null
+            && findNeed(server, message) != KeepRule.Need.SPARE);
   }
 
   private boolean isNamed(SimulatedServer server, SentMessage message) {
