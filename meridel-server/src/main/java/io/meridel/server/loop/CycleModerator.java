@@ -1,7 +1,5 @@
 package io.meridel.server.loop;
 
-import io.meridel.protocol.runtime.Timing;
-
 /**
  * Limits the rate of the node's cycles, so that tasks collect under load. Every cycle wakes the
  * disk's and the sockets' threads, and those wake-ups are most of the CPU time that is not copying.
@@ -11,9 +9,6 @@ final class CycleModerator {
   static final long MIN_INTERVAL_MICROS = 500;
   private static final long MAX_INTERVAL_MICROS = 6500;
   private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 500;
-
-  /** A merge takes the margin between the delay of live traffic and its target. */
-  private static final long MAX_MERGE_INTERVAL_MICROS = 3000;
 
   /** With longer intervals, one cycle's traffic would not fit the windows of the other threads. */
   private static final long MAX_TRAFFIC_INTERVAL_MICROS = 2000;
@@ -47,7 +42,6 @@ final class CycleModerator {
   private final long minIntervalMicros;
   private long loadIntervalMicros;
   private long maxIntervalMicros = Long.MAX_VALUE;
-  private long mergeEndMicros;
   private long nextCycleMicros;
   private long sampledMicros;
   private long sampledBytes;
@@ -79,11 +73,6 @@ final class CycleModerator {
                 - wakeUpLatencyMicros);
   }
 
-  /** Notes a frame of backlog. A paced merge can pause for some seconds after it. */
-  void recordBacklog(long nowMicros) {
-    mergeEndMicros = nowMicros + Timing.LEASE_DURATION_MICROS;
-  }
-
   /**
    * Notes the end of a cycle and the total bytes of the log. Returns the delay of the next cycle.
    * {@code batchingFactor} scales the shortest interval.
@@ -103,14 +92,10 @@ final class CycleModerator {
       sampledMicros = nowMicros;
       sampledBytes = appendedBytes;
     }
-    long siteIntervalMicros =
-        nowMicros < mergeEndMicros
-            ? Math.min(minIntervalMicros, MAX_MERGE_INTERVAL_MICROS)
-            : minIntervalMicros;
     long intervalMicros =
         Math.min(
             maxIntervalMicros,
-            Math.max(loadIntervalMicros, (long) (batchingFactor * siteIntervalMicros)));
+            Math.max(loadIntervalMicros, (long) (batchingFactor * minIntervalMicros)));
     nextCycleMicros =
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;

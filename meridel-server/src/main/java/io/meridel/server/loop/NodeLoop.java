@@ -241,12 +241,8 @@ public final class NodeLoop implements Executor, AutoCloseable {
     cycleCount++;
     long queueDelayMicros = tasks.startCycle();
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
-    long backlogDelayMicros = tasks.computeBacklogDelayMicros();
-    if (backlogDelayMicros > 0) {
-      moderator.recordBacklog(getMonotonicMicros());
-    }
     node.recordDelays(
-        queueDelayMicros, backlogDelayMicros, 1000 * commitMicros.getAsLong() / nanosPerMicro);
+        queueDelayMicros, tasks.computeBacklogDelayMicros(), 1000 * commitMicros.getAsLong() / nanosPerMicro);
     tasks.runTasks();
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);

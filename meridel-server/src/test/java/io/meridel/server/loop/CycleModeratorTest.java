@@ -27,14 +27,6 @@ final class CycleModeratorTest {
   }
 
   @Test
-  void backlogShortensTheIntervalOfManySitesForTenSeconds() {
-    moderator = new CycleModerator(CycleModerator.computeMinIntervalMicros(14));
-    moderator.recordBacklog(nowMicros);
-    assertThat(runCyclesFor(9_000_000, 100)).isEqualTo(3000);
-    assertThat(runCyclesFor(2_000_000, 100)).isEqualTo(6500);
-  }
-
-  @Test
   void intervalFollowsTheByteRateInBothDirections() {
     assertThat(runCyclesForOneSecond(100)).isEqualTo(500);
     assertThat(runCyclesForOneSecond(300)).isEqualTo(1000);
