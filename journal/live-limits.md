@@ -52,7 +52,7 @@ An idle server's thread took 0.056 cores, or about 1 ms for a tick, since its co
 6.5 ms saves 8%, and 10 ms 17%. A delivery takes about 8 cycles, so we estimate that they add 25 and 55 ms to a median of 165. Admission and pacing count that as lag. In one simulated merge of 42 servers at 14 sites, with the pacing of that day,
 6.5 ms raised the median server's live p99 from 290 to 740 ms. The two sides converged after 13 and 18 s, in place of 3 and 22.
 
-**Decision:** 0.5 ms for each other site, up to 6.5 ms, but at most 3 ms within 10 s of a frame of backlog, and at most the time of 1.2 MB of appends. So merges gain nothing from it. Its effect on separate machines is not measured here.
+**Decision:** 0.5 ms for each other site, up to 6.5 ms, but at most 3 ms within 10 s of a frame of backlog, and at most the time of 1.2 MB of appends. The exception for backlog was [removed later](packets-at-the-peak.md#cycles), where its effect on separate machines is measured.
 
 **0.45 cores are out of reach this way.** A server receives 84 MB/s, relays as much, sends it to a subscriber and writes it. At about 1 GB/s for each, that is 0.35 cores, and the idle server takes 0.1.
 

@@ -21,7 +21,10 @@ final class FetchRequest {
   /** A request whose batches do not arrive is repeated after this long, at first. */
   private static final long RETRY_TIMEOUT_MICROS = 3 * SECOND / 2;
 
+  /** Half of the window that a parent keeps on a congested path to another site. */
   private static final int MAX_UNCREDITED_BYTES = 256 << 10;
+
+  private static final int MAX_UNCREDITED_SITE_BYTES = 2 << 20;
 
   private final Context context;
   private final StreamState stream;
@@ -344,12 +347,13 @@ final class FetchRequest {
       return;
     }
     boolean keepaliveDue = context.getAge(session.creditSentAt) > KEEPALIVE_MICROS;
+    int maxUncreditedBytes = hasLocalParent() ? MAX_UNCREDITED_SITE_BYTES : MAX_UNCREDITED_BYTES;
     boolean syncDue =
         parentNeedsCopy
             || keepaliveDue
             || appendedBytes - session.creditedBytes
                 >= Math.min(
-                    Math.min(MAX_UNCREDITED_BYTES, windowBytes / 4),
+                    Math.min(maxUncreditedBytes, windowBytes / 4),
                     session.creditedBytes - session.startBytes);
     if ((syncDue && stream.getDurable() > session.creditedDurable)
         || (keepaliveDue && stream.getKnown() > stream.getReceived())

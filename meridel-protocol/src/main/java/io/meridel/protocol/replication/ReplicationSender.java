@@ -51,6 +51,7 @@ final class ReplicationSender {
   private final Function<StreamState, Route> routes;
   private final CurrentView view;
   private final Links links;
+  private final RecentSyncs recentSyncs;
   private final Map<Long, StreamSessions> sessionsByStream = new LinkedHashMap<>();
   private final ArrayDeque<ReplicationSession> resumedSessions = new ArrayDeque<>();
   private final TimerQueue<StreamSessions> timers = new TimerQueue<>();
@@ -61,6 +62,7 @@ final class ReplicationSender {
     this.routes = routes;
     this.view = view;
     this.links = links;
+    this.recentSyncs = new RecentSyncs(context);
   }
 
   boolean isSending() {
@@ -78,7 +80,7 @@ final class ReplicationSender {
     StreamSessions entry = getSessions(stream, stream.getReceived());
     child.requireFastPings();
     ReplicationSession session =
-        new ReplicationSession(context, view, child, stream, fetch, resumedSessions::add);
+        new ReplicationSession(context, view, recentSyncs, child, stream, fetch, resumedSessions::add);
     ReplicationSession previous =
         entry.sessions.put(new Recipient(fetch.requester(), child.getId()), session);
     if (previous != null) {
@@ -129,11 +131,12 @@ final class ReplicationSender {
   }
 
   void sendOffers(StreamState stream) {
-    StreamSessions entry = sessionsByStream.get(stream.getId());
-    if (entry != null) {
-      Route route = routes.apply(stream);
-      entry.sessions.values().forEach(session -> session.sendOffer(route));
-    }
+    sendOffers(stream, false);
+  }
+
+  /** Tells the children of {@code stream} of its new durable prefix. */
+  void reportSync(StreamState stream) {
+    sendOffers(stream, recentSyncs.recordSync(stream));
   }
 
   void runCycle() {
@@ -144,6 +147,7 @@ final class ReplicationSender {
   }
 
   void tick() {
+    recentSyncs.removeExpired(this::sendOffers);
     for (StreamSessions entry : timers.pollDue(context.getNow())) {
       WorkCounter.addVisits(1);
       Route route = routes.apply(entry.stream);
@@ -160,6 +164,18 @@ final class ReplicationSender {
         sessionsByStream.remove(entry.stream.getId());
       } else {
         timers.schedule(entry, context.getNow() + TIMER_INTERVAL_MICROS);
+      }
+    }
+  }
+
+  /** With {@code carried}, a child that transfers reach at once gets no offer. */
+  private void sendOffers(StreamState stream, boolean carried) {
+    StreamSessions entry = sessionsByStream.get(stream.getId());
+    if (entry != null) {
+      for (ReplicationSession session : entry.sessions.values()) {
+        if (!carried || !session.isCaughtUpInSite()) {
+          session.sendOffer(routes.apply(stream));
+        }
       }
     }
   }

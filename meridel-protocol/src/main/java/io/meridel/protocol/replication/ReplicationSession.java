@@ -8,6 +8,7 @@ import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.view.CurrentView;
 import io.meridel.storage.BatchLocation;
 import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.Route;
@@ -31,6 +32,7 @@ final class ReplicationSession {
 
   private final Context context;
   private final CurrentView view;
+  private final RecentSyncs recentSyncs;
   private final Peer child;
   private final long childEpoch;
   private final StreamState stream;
@@ -57,12 +59,14 @@ final class ReplicationSession {
   ReplicationSession(
       Context context,
       CurrentView view,
+      RecentSyncs recentSyncs,
       Peer child,
       StreamState stream,
       ReplicationFrame.Fetch fetch,
       Consumer<ReplicationSession> readListener) {
     this.context = context;
     this.view = view;
+    this.recentSyncs = recentSyncs;
     this.child = child;
     this.childEpoch = child.getEpoch();
     this.stream = stream;
@@ -88,6 +92,11 @@ final class ReplicationSession {
 
   boolean isServing(Peer peer, long id) {
     return !closed && id == requestId && peer.equals(child);
+  }
+
+  /** Returns whether the requester is in this site, and has been sent all received batches. */
+  boolean isCaughtUpInSite() {
+    return isInSite() && nextSequence > stream.getReceived();
   }
 
   void onCredit(ReplicationFrame.Credit credit) {
@@ -186,6 +195,10 @@ final class ReplicationSession {
     return view.contains(requester) && view.contains(stream.getSequencer());
   }
 
+  private boolean isInSite() {
+    return child.isLocal() && requester == child.getId();
+  }
+
   /** Grows with each credit, until the path to another site holds a second of batches. */
   private long computePathWindow() {
     boolean congested =
@@ -246,7 +259,11 @@ final class ReplicationSession {
     if (batch == null) {
       reportMissing(location.firstSequence());
     } else {
-      child.send(Lane.LIVE, new ReplicationFrame.Transfer(requestId, batch));
+      Frontier durable = isInSite() ? recentSyncs.getDurable() : Frontier.EMPTY;
+      ReplicationFrame.Transfer transfer = new ReplicationFrame.Transfer(requestId, batch);
+      child.send(
+          Lane.LIVE,
+          durable.isEmpty() ? transfer : new ReplicationFrame.TransferWithProgress(durable, transfer));
     }
   }
 }

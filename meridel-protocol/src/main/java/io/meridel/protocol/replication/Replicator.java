@@ -138,6 +138,10 @@ public final class Replicator {
         StreamState stream = streams.get(transfer.stream());
         fetcher.onTransfer(stream, sender, transfer, arrival -> receiveLive(stream, arrival));
       }
+      case ReplicationFrame.TransferWithProgress progress -> {
+        progress.durable().forEach((stream, durable) -> recordSecondCopy(sender, stream, durable));
+        onFrame(sender, progress.transfer());
+      }
       case ReplicationFrame.Fetch fetch -> onFetch(sender, fetch);
       case ReplicationFrame.Credit credit -> {
         if (!credit.forwarded()) {
@@ -217,7 +221,7 @@ public final class Replicator {
   /** Reports this cycle's finished syncs to parents, children and sequencers. */
   public void runCycle() {
     for (StreamState stream : syncedStreams) {
-      replicationSender.sendOffers(stream);
+      replicationSender.reportSync(stream);
       fetcher.scheduleCredit(stream);
       copyListener.onCopy(context.getSelfId(), stream.getId(), stream.getCustodySequence());
     }

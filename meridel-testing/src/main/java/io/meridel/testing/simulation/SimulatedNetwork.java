@@ -100,8 +100,11 @@ public final class SimulatedNetwork {
     expandFrame(frame).forEach(part -> arrivalObserver.accept(receiver, part));
   }
 
-  /** Rules and observers see each batch of a range as a transfer too, so one covers both paths. */
+  /** Rules and observers see each batch of a frame as a transfer too, so one covers all paths. */
   private static List<PeerFrame> expandFrame(PeerFrame frame) {
+    if (frame instanceof ReplicationFrame.TransferWithProgress progress) {
+      return List.of(frame, progress.transfer());
+    }
     if (!(frame instanceof RangeFrame.Answer answer)) {
       return List.of(frame);
     }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.protocol.roster.Roster;
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.ReplicationFrame;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,6 +60,30 @@ class RoutingLoadScenarioTest {
     assertThat(
             (double) countFrames(scenario, "Offer", "Credit") / countFrames(scenario, "Transfer"))
         .isLessThan(1.3);
+  }
+
+  @Test
+  void transfersOfManyStreamsReplaceOffersInsideASite() {
+    Scenario scenario = new Scenario(new Settings(List.of(8, 1, 1, 1, 1, 1, 1, 1, 1, 1)));
+    List<SimulatedServer> largeSite = scenario.simulation.getSite(1);
+    List<SimulatedClient> clients =
+        scenario.startTraffic(scenario.simulation.getServersExcept(largeSite), 50);
+    scenario.runFor(2 * SECOND);
+    Map<Class<?>, Integer> frameCounts = new HashMap<>();
+    scenario.network.setArrivalObserver(
+        (receiver, frame) ->
+            frameCounts.merge(frame.getClass(), largeSite.contains(receiver) ? 1 : 0, Integer::sum));
+    Scenario.Interval interval = scenario.runFor(SECOND);
+    // No later transfer carries the sync of each stream's last batch.
+    scenario.stopTraffic();
+    scenario.runFor(SECOND / 2);
+
+    assertThat(4 * frameCounts.get(ReplicationFrame.Offer.class))
+        .isLessThan(frameCounts.get(ReplicationFrame.Transfer.class));
+    assertThat(
+            scenario.computeLatencyMillis(clients, scenario.getSubscribers(largeSite), interval, 1))
+        .isLessThan(200);
+    scenario.finish();
   }
 
   /** The delay grows too slowly to fail a link, and ends at three times the rule's timeout. */

@@ -1,6 +1,7 @@
 package io.meridel.wire.peer;
 
 import io.meridel.wire.Batch;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.Tag;
@@ -50,6 +51,26 @@ public sealed interface ReplicationFrame extends PeerFrame {
     @Override
     public long getOrderingKey() {
       return stream() + Ids.mix(0, batch.header().firstSequence());
+    }
+  }
+
+  /**
+   * A transfer inside a site that replaces the {@link Offer}s of many streams. It is never
+   * forwarded.
+   *
+   * @param durable the prefixes that the sender has synced
+   */
+  @Tag(75)
+  record TransferWithProgress(Frontier durable, Transfer transfer)
+      implements ReplicationFrame, Unordered {
+    @Override
+    public SharedBuffer getAttachment() {
+      return transfer.getAttachment();
+    }
+
+    @Override
+    public long getOrderingKey() {
+      return transfer.getOrderingKey();
     }
   }
 

@@ -1,0 +1,48 @@
+# Packets and cycles at the railway's peak
+
+## Problem
+
+On [320 machines](range-fetch-on-machines.md#320-machines) a server took 0.80 cores at 150,000 msg/s, for a goal of 0.45, and its host's tunnels 0.91. Most of that did not depend on the messages.
+Medians of 100 hosts outside the hot site, in cores, during the warm-up's ramp and after it:
+
+| Received, MB/s | Cycles a second | Protocol thread | Host without server and apps |
+|---|---|---|---|
+| 0 | 106 | 0.07 | 0.08 |
+| 12 | 341 | 0.32 | 0.57 |
+| 89 | 333 | 0.34 | 0.92 |
+
+The 23 busy streams seal a batch every 40 ms at any of these rates. So the cost follows the batches, their control frames and the cycles. One server sent 1,350 control frames a second in its site.
+
+## Frames
+
+The simulator counted the frames that a server outside the hot site receives in a second, with 14 sites of 23, 23 streams of small messages and cycles of 6.5 ms. One seed:
+
+| | Transfers | Offers | Pings | Inventories | Credits | Others | Live p50 and p99, ms |
+|---|---|---|---|---|---|---|---|
+| Before | 504 | 504 | 249 | 73 | 56 | 22 | 128, 173 |
+| Transfers carry the durable prefixes | 504 | 65 | 249 | 73 | 56 | 22 | 131, 174 |
+
+A server delivers a batch once another server of its site has synced it. Each parent said so in an `Offer` after its sync, which is a packet and an acknowledgement for each batch and child.
+But any server's copy will do, and transfers arrive from all over the site, 2 ms apart. While a server has synced at least 8 streams in 60 ms, each of its transfers now carries the durable prefixes of all of them.
+It still sends an offer to another site, to a child that is behind, and when a stream pauses. With fewer streams nothing changes, so one publish on an idle cluster takes as long as before.
+
+At the peak a batch has 140 KB, and a child returned credit for each 256 KiB. Inside a site that is now 2 MiB, or a quarter of the window. By computation, that is 40 credits a second in place of 300. The table's batches are too small to show it.
+
+| Not built | Why |
+|---|---|
+| A relay forwards only after its sync | Each hop waits one more cycle, and one slow disk stops its whole subtree. |
+| Two neighbours report their prefixes in each tick | 100 frames a second, and about 15 ms more for each delivery |
+| Transfers replace pings | They wait behind other data tasks, so a busy receiver would take its peers for unresponsive. |
+| Pings every 200 ms in a site | It would save 115 frames a second, and delay the detection of a failure by 200 ms. |
+
+## Cycles
+
+[Cycles of 6.5 ms](live-limits.md#the-fixed-cost) had an exception: 3 ms within 10 s of a frame of backlog. On 160 machines that applied almost always, since a single batch arrived as backlog in a quarter of all steady seconds.
+34 hosts had at least three seconds of each kind at the full load, which compares the intervals on equal machines. Means, in cores:
+
+| Cycles a second | Server without compilers | Its protocol thread | Its log writer | Apps | Tunnels and the rest | Subscriber's lag, ms |
+|---|---|---|---|---|---|---|
+| About 337 | 0.724 | 0.316 | 0.055 | 0.942 | 1.249 | 108 |
+| About 156 | 0.651 | 0.259 | 0.038 | 0.905 | 1.189 | 116 |
+
+That is 0.17 cores of a host, which a merge needs most, so the exception is gone. A cycle that leaves backlog waiting is still followed by the next at once, and above 185 MB/s of appends the interval shrinks as before.
