@@ -46,6 +46,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 ## Live traffic
 
 - [What limits live traffic](live-limits.md)
+- [Packets and cycles at the railway's peak](packets-at-the-peak.md)
 - [Live figures of 0.1.0 to 0.3.0](earlier-live-figures.md)
 - [The live path: one publish, thousands of apps, and the fixed cost](live-path.md)
 - [The live path's limits](live-speed.md)

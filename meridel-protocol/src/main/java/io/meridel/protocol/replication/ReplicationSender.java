@@ -80,7 +80,8 @@ final class ReplicationSender {
     StreamSessions entry = getSessions(stream, stream.getReceived());
     child.requireFastPings();
     ReplicationSession session =
-        new ReplicationSession(context, view, recentSyncs, child, stream, fetch, resumedSessions::add);
+        new ReplicationSession(
+            context, view, recentSyncs, child, stream, fetch, resumedSessions::add);
     ReplicationSession previous =
         entry.sessions.put(new Recipient(fetch.requester(), child.getId()), session);
     if (previous != null) {

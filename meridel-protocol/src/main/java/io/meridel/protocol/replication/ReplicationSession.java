@@ -263,7 +263,9 @@ final class ReplicationSession {
       ReplicationFrame.Transfer transfer = new ReplicationFrame.Transfer(requestId, batch);
       child.send(
           Lane.LIVE,
-          durable.isEmpty() ? transfer : new ReplicationFrame.TransferWithProgress(durable, transfer));
+          durable.isEmpty()
+              ? transfer
+              : new ReplicationFrame.TransferWithProgress(durable, transfer));
     }
   }
 }

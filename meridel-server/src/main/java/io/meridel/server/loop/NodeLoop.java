@@ -242,7 +242,9 @@ public final class NodeLoop implements Executor, AutoCloseable {
     long queueDelayMicros = tasks.startCycle();
     node.setTime(getMonotonicMicros(), System.currentTimeMillis());
     node.recordDelays(
-        queueDelayMicros, tasks.computeBacklogDelayMicros(), 1000 * commitMicros.getAsLong() / nanosPerMicro);
+        queueDelayMicros,
+        tasks.computeBacklogDelayMicros(),
+        1000 * commitMicros.getAsLong() / nanosPerMicro);
     tasks.runTasks();
     long deadlineMicros = node.runCycle();
     cycleHooks.forEach(Runnable::run);

@@ -72,7 +72,8 @@ class RoutingLoadScenarioTest {
     Map<Class<?>, Integer> frameCounts = new HashMap<>();
     scenario.network.setArrivalObserver(
         (receiver, frame) ->
-            frameCounts.merge(frame.getClass(), largeSite.contains(receiver) ? 1 : 0, Integer::sum));
+            frameCounts.merge(
+                frame.getClass(), largeSite.contains(receiver) ? 1 : 0, Integer::sum));
     Scenario.Interval interval = scenario.runFor(SECOND);
     // No later transfer carries the sync of each stream's last batch.
     scenario.stopTraffic();
