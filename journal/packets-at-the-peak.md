@@ -46,3 +46,15 @@ At the peak a batch has 140 KB, and a child returned credit for each 256 KiB. In
 | About 156 | 0.651 | 0.259 | 0.038 | 0.905 | 1.189 | 116 |
 
 That is 0.17 cores of a host, which a merge needs most, so the exception is gone. A cycle that leaves backlog waiting is still followed by the next at once, and above 185 MB/s of appends the interval shrinks as before.
+
+## The subscriber
+
+On the machines the apps took 0.73 cores for the subscriber, and 138 µs for each message that they published. Locally, zstd was half of a subscriber's time: 2.4 µs for a message of 2 KiB, or 0.36 cores at the peak.
+The client handed each next batch to another thread, although the listener's thread kept up. It now does so only while 12 batches wait. Two subscribers read the same 60,000 msg/s at the same time, on 5 shared cores, in two runs of three intervals:
+
+| Prefetch | µs of the process for a message |
+|---|---|
+| Always | 4.96, 4.28, 4.28; 4.84, 5.22, 4.64 |
+| From 12 batches on | 4.49, 3.78, 4.14; 4.73, 4.06, 4.57 |
+
+That is 9% in the mean, from fewer wake-ups and buffers. We had expected a cached buffer to speed up zstd itself, and its time did not change.

@@ -31,15 +31,24 @@ final class BatchPrefetcher {
   /** Less takes about as long to decompress as to pass to another thread. */
   private static final int MIN_TASK_BYTES = 256 << 10;
 
+  /**
+   * With a shorter queue the listener's thread keeps up, and decompresses by itself at less cost
+   * (journal/packets-at-the-peak.md).
+   */
+  static final int MIN_QUEUED_COUNT = 12;
+
   private final Executor threads;
+  private final int minQueuedCount;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<byte[]> freeBuffers = new ArrayDeque<>();
 
   /** A verified batch. It is valid until {@link #removeNext}. */
   record OpenBatch(BatchHeader header, MessageBlock block) {}
 
-  BatchPrefetcher(Executor threads) {
+  /** {@code threads} get work only while {@code minQueuedCount} batches follow the open one. */
+  BatchPrefetcher(Executor threads, int minQueuedCount) {
     this.threads = threads;
+    this.minQueuedCount = minQueuedCount;
   }
 
   /** Borrows {@code batch} until its {@link #removeNext} returns. */
@@ -60,7 +69,8 @@ final class BatchPrefetcher {
     }
     int batchesPerTask = (MIN_TASK_BYTES - 1) / Math.max(1, batch.block().getPayloadBytes()) + 1;
     if (batch.block().getCompression() != Compression.NONE
-        && batchesPerTask <= MAX_BATCHES_PER_TASK) {
+        && batchesPerTask <= MAX_BATCHES_PER_TASK
+        && entries.stream().skip(minQueuedCount).findAny().isPresent()) {
       startPrefetches(batchesPerTask);
     }
     return batch;

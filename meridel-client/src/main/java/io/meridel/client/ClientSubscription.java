@@ -66,7 +66,7 @@ public final class ClientSubscription implements AutoCloseable {
     this.table = table;
     this.threads = threads;
     this.executor = new SerialExecutor(threads);
-    this.batches = new BatchPrefetcher(threads);
+    this.batches = new BatchPrefetcher(threads, BatchPrefetcher.MIN_QUEUED_COUNT);
     this.listener = listener;
     this.clusterId = clusterId;
     this.borrowMessages = options.borrowMessages;

@@ -27,6 +27,7 @@ class BatchPrefetcherTest {
   private static final int BATCH_COUNT = 50;
 
   private int minPayloadBytes = 40_000;
+  private int minQueuedCount = 1;
 
   @Test
   void batchesKeepTheirOrderAndContentWhicheverThreadOpensThem() {
@@ -47,6 +48,15 @@ class BatchPrefetcherTest {
   }
 
   @Test
+  void shortQueueStartsNoTask() {
+    minPayloadBytes = 300_000;
+    minQueuedCount = BATCH_COUNT;
+    List<Runnable> tasks = new ArrayList<>();
+    assertAllPayloads(tasks::add);
+    assertThat(tasks).isEmpty();
+  }
+
+  @Test
   void smallBatchesShareATask() {
     List<Runnable> tasks = new ArrayList<>();
     assertAllPayloads(tasks::add);
@@ -56,7 +66,7 @@ class BatchPrefetcherTest {
   @Test
   void aDamagedBatchFailsOnlyInItsTurn() {
     minPayloadBytes = 300_000;
-    BatchPrefetcher batches = new BatchPrefetcher(Runnable::run);
+    BatchPrefetcher batches = new BatchPrefetcher(Runnable::run, minQueuedCount);
     batches.add(createBatch(1));
     Batch intact = createBatch(2);
     batches.add(new Batch(intact.header(), intact.bytes().slice(0, intact.bytes().size() - 1)));
@@ -67,7 +77,7 @@ class BatchPrefetcherTest {
   }
 
   private void assertAllPayloads(Executor threads) {
-    BatchPrefetcher batches = new BatchPrefetcher(threads);
+    BatchPrefetcher batches = new BatchPrefetcher(threads, minQueuedCount);
     for (int sequence = 1; sequence <= BATCH_COUNT; sequence++) {
       batches.add(createBatch(sequence));
     }
