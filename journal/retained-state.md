@@ -60,7 +60,8 @@ That left the resends of an [earlier process](#resends-of-an-earlier-process), w
 
 ## Other decisions
 
-- **Format.** Contexts follow the payloads as a zstd skippable frame, so such a batch cannot use LZ4. Bit 62 of a sequence number marks the
+- **Format.** Contexts follow the payloads as a zstd skippable frame, so such a batch cannot use LZ4. Until 0.4.0 it was always zstd, which [cost a quarter of the rate](live-limits.md#each-interface)
+  for payloads that do not compress; the readers of every release ignore bytes after uncompressed payloads. Bit 62 of a sequence number marks the
   batch, because clients of 0.1.0 reject a longer header. The command of 0.1.0 read such batches from a running cluster.
 - **The flag is in the delivery record too.** The first design remembered the received batches with the flag in a range set, which each
   checkpoint had to carry for replay. The same bit in `DeliveredBatch` removed that.

@@ -102,7 +102,7 @@ public final class BatchAssembler implements AutoCloseable {
     frameCompressor.close();
   }
 
-  private EncodedSection encodePayloads(List<MessageBlock> blocks, boolean requiresZstd) {
+  private EncodedSection encodePayloads(List<MessageBlock> blocks, boolean hasTrailer) {
     // Concatenated zstd frames are valid zstd, so what a client has compressed is used as it is.
     List<ByteBuffer> frames = new ArrayList<>();
     List<ByteBuffer> plain = new ArrayList<>(blocks.size());
@@ -114,14 +114,18 @@ public final class BatchAssembler implements AutoCloseable {
         frames.add(block.getEncodedPayloads());
       }
     }
-    if (requiresZstd || !frames.isEmpty()) {
+    if (!frames.isEmpty()) {
       moveToFrame(plain, frames);
       return new EncodedSection(Compression.ZSTD, frames);
     }
-    ByteBuffer compressed = compressor.tryCompress(plain);
-    return compressed == null
-        ? new EncodedSection(Compression.NONE, plain)
-        : new EncodedSection(compression, List.of(compressed));
+    // LZ4 rejects bytes after its input.
+    boolean requiresZstd = hasTrailer && compression == Compression.LZ4;
+    ByteBuffer compressed = (requiresZstd ? frameCompressor : compressor).tryCompress(plain);
+    if (compressed == null) {
+      return new EncodedSection(Compression.NONE, plain);
+    }
+    frames.add(compressed);
+    return new EncodedSection(requiresZstd ? Compression.ZSTD : compression, frames);
   }
 
   private void moveToFrame(List<ByteBuffer> plain, List<ByteBuffer> frames) {

@@ -52,9 +52,12 @@ public final class MessageBlock {
     }
     int payloadOffset = indexOffset + indexBytes;
     this.index = bytes.slice(indexOffset, indexBytes);
-    this.encodedPayloads = bytes.slice(payloadOffset, bytes.limit() - payloadOffset);
+    int restBytes = bytes.limit() - payloadOffset;
+    boolean isPlain = compression == Compression.NONE;
+    // The trailer of a retained batch follows the payload section.
+    this.payloadBytes = isPlain ? Math.min(payloadBytes, restBytes) : payloadBytes;
+    this.encodedPayloads = bytes.slice(payloadOffset, isPlain ? this.payloadBytes : restBytes);
     this.compression = compression;
-    this.payloadBytes = compression == Compression.NONE ? encodedPayloads.limit() : payloadBytes;
     this.allocator = allocator;
   }
 
@@ -68,7 +71,8 @@ public final class MessageBlock {
     ByteBuffer bytes = requirePrefix(block, PREFIX_BYTES);
     int prefix = bytes.getInt(0);
     if ((prefix & COMPRESSED_FLAG) == 0) {
-      return new MessageBlock(bytes, PREFIX_BYTES, prefix, Compression.NONE, 0, byte[]::new);
+      return new MessageBlock(
+          bytes, PREFIX_BYTES, prefix, Compression.NONE, bytes.limit(), byte[]::new);
     }
     int payloadBytes = requirePrefix(block, COMPRESSED_PREFIX_BYTES).getInt(PREFIX_BYTES);
     checkPayloadBytes(
@@ -85,7 +89,8 @@ public final class MessageBlock {
 
   /** Returns a block with no messages, whose payload section is {@code bytes}. */
   static MessageBlock wrapPayloads(byte[] bytes) {
-    return new MessageBlock(ByteBuffer.wrap(bytes), 0, 0, Compression.NONE, 0, byte[]::new);
+    return new MessageBlock(
+        ByteBuffer.wrap(bytes), 0, 0, Compression.NONE, bytes.length, byte[]::new);
   }
 
   /**

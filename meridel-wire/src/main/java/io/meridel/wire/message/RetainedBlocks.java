@@ -16,7 +16,7 @@ import java.util.Map;
  * <p>From its accepting server to its sequencer, such a run's block is in an <em>envelope</em>: 32
  * bits that no block starts with, the run's {@link Context}, and the block. In a batch the contexts
  * form a <em>trailer</em> after the payload section. That is a zstd skippable frame, so a reader of
- * the messages ignores it.
+ * the messages ignores it whether the section is zstd or uncompressed.
  */
 public final class RetainedBlocks {
   /** The header that makes a message retained. */

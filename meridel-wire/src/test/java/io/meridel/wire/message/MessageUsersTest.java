@@ -23,7 +23,7 @@ class MessageUsersTest {
 
   /** The run at index {@code i} has {@code i + 1} messages. */
   @ParameterizedTest
-  @CsvSource({"NONE,false", "ZSTD,false", "LZ4,false", "LZ4,true"})
+  @CsvSource({"NONE,false", "ZSTD,false", "LZ4,false", "NONE,true", "ZSTD,true", "LZ4,true"})
   void aBatchKeepsItsUsersBehindItsMessages(Compression compression, boolean retained) {
     List<ProducerRun> runs = new ArrayList<>();
     List<SharedBuffer> blocks = new ArrayList<>();
