@@ -153,6 +153,11 @@ Its bucket was refilled for only 60 ms of each pause. That [is fixed](one-rate-f
 
 **Safety.** The 89 servers whose recorders finished delivered the same 30,749,665 messages, with no violation.
 
+## 160 machines: the targets of the rate
+
+**Question.** Which targets of lag and congestion end a merge within twice its limit at the lowest live latency? Hosts differ more between clusters than the settings do, so one long merge changes the setting every 20 s.
+The sites of four servers in the cluster of 92 are congested with no merge at all, so this one has 160 hosts: two sites of 24, one of 2, and the others of 10.
+
 ## Open
 
 1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.

@@ -116,7 +116,7 @@ public final class ControlPlane {
     reports.tick();
     election.tick();
     deliveryRule.setGrantDelay(reports.computePropagationDelayMicros());
-    mergePacer.tick(exchange.computeFeedbackMicros());
+    mergePacer.tick(links.getRoster().getMembers().size(), exchange.computeFeedbackMicros());
     exchange.tick();
     deliveryRule.setStartPhase(exchange.findStartPhase());
     flusher.tick();

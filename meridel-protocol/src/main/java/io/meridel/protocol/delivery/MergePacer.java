@@ -41,6 +41,12 @@ public final class MergePacer {
   private static final double MAX_CONGESTION_RATIO = 3;
 
   /**
+   * The minimum rate follows the congestion's mean over this many feedback delays. Its gain is
+   * high, so it would oscillate with a shorter mean.
+   */
+  private static final double LASTING_FEEDBACK_DELAY_COUNT = 4;
+
+  /**
    * A server that trails the merge of its view delivers live messages late. This many target lags
    * of that count as a congestion of 100%.
    */
@@ -66,6 +72,8 @@ public final class MergePacer {
   private double liveWorkPerSecond;
   private double minimumRate;
   private double meanCongestionRatio;
+  private double lastingCongestionPercent;
+  private int previousMemberCount;
   private long sampledAt;
   private long updatedAt;
   private long pacedAt = -MERGE_END_TIMEOUT_MICROS - 1;
@@ -110,8 +118,11 @@ public final class MergePacer {
     return tokenWork > 0 || !isForeign(stream);
   }
 
-  /** {@code feedbackMicros} is the time until the view's load shows a change of the rate. */
-  public void tick(long feedbackMicros) {
+  /**
+   * @param serverCount the size of the cluster
+   * @param feedbackMicros the time until the view's load shows a change of the rate
+   */
+  public void tick(int serverCount, long feedbackMicros) {
     double seconds = Math.clamp(context.getAge(updatedAt), 1, SECOND / 10) / (double) SECOND;
     double refillSeconds =
         Math.clamp(context.getAge(updatedAt), 1, MAX_REFILL_MICROS) / (double) SECOND;
@@ -119,7 +130,11 @@ public final class MergePacer {
     boolean merging = context.getAge(pacedAt) <= MERGE_END_TIMEOUT_MICROS;
     mergeStartedAt = merging ? mergeStartedAt : context.getNow();
     int memberCount = view.getMembers().size();
-    rate.setView(memberCount, feedbackMicros);
+    // A server that is alone catches up with the others, so it tolerates the lag that they do.
+    rate.setView(memberCount > 1 ? memberCount : serverCount, feedbackMicros);
+    // A view moves with its fastest bucket, so a server that joins must not bring its own rate.
+    boolean joined = memberCount > MergeRate.SMALL_VIEW_SIZE * previousMemberCount;
+    previousMemberCount = memberCount;
     LoadSignals load = context.getLoad();
     MergeLoad ownLoad = measureLoad(merging, seconds);
     followedLoad = memberCount > 1 ? load.getViewMergeLoad() : ownLoad;
@@ -128,7 +143,10 @@ public final class MergePacer {
       demand.sampleStreams((double) context.getAge(sampledAt) / SECOND, this::isForeign);
       sampledAt = context.getNow();
     }
-    if (merging) {
+    lastingCongestionPercent +=
+        (followedLoad.congestionPercent() - lastingCongestionPercent)
+            * Math.min(1, seconds * SECOND / (LASTING_FEEDBACK_DELAY_COUNT * feedbackMicros));
+    if (merging && !joined) {
       minimumRate = computeMinimumRate();
       rate.update(followedLoad, foreignWork, minimumRate, seconds);
       logProgress();
@@ -189,7 +207,7 @@ public final class MergePacer {
     long remainingMicros =
         Math.max(MIN_REMAINING_MICROS, MERGE_DEADLINE_MICROS - context.getAge(mergeStartedAt));
     return demand.computeRequiredRate(
-        (double) remainingMicros / SECOND, MergeRate.computeGrowthShare(followedLoad));
+        (double) remainingMicros / SECOND, MergeRate.computeGrowthShare(lastingCongestionPercent));
   }
 
   private void logProgress() {

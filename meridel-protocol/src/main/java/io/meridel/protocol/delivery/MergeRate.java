@@ -76,10 +76,10 @@ final class MergeRate {
   private double peakRate;
   private double slowStartShare;
 
-  /** Returns the part of the streams' growth that the minimum rate covers at {@code load}. */
-  static double computeGrowthShare(MergeLoad load) {
+  /** Returns the part of the streams' growth that the minimum rate covers. */
+  static double computeGrowthShare(double congestionPercent) {
     double excess =
-        (load.congestionPercent() - TARGET_CONGESTION_PERCENT)
+        (congestionPercent - TARGET_CONGESTION_PERCENT)
             / (MAX_CONGESTION_PERCENT - TARGET_CONGESTION_PERCENT);
     return 1 - Math.pow(Math.clamp(excess, 0, 1), 2);
   }
