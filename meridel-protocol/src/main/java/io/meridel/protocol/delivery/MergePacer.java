@@ -207,11 +207,7 @@ public final class MergePacer {
     long remainingMicros =
         Math.max(MIN_REMAINING_MICROS, MERGE_DEADLINE_MICROS - context.getAge(mergeStartedAt));
     return demand.computeRequiredRate(
-        (double) remainingMicros / SECOND,
-        MergeRate.computeGrowthShare(
-            PacingExperiment.getSetting() == PacingExperiment.Setting.FAST_MINIMUM
-                ? followedLoad.congestionPercent()
-                : lastingCongestionPercent));
+        (double) remainingMicros / SECOND, MergeRate.computeGrowthShare(lastingCongestionPercent));
   }
 
   private void logProgress() {

@@ -108,10 +108,6 @@ final class MergeRate {
     double measuredLagSeconds = (double) load.lagMillis() * MILLISECOND / SECOND;
     updatePeakRate(deliveredWork, measuredLagSeconds, seconds);
     double congestionSeconds = targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
-    if (PacingExperiment.getSetting() == PacingExperiment.Setting.LOW_TARGETS) {
-      congestionSeconds *= 2;
-      measuredLagSeconds *= 2;
-    }
     double lagSeconds = Math.max(measuredLagSeconds, congestionSeconds);
     double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
     double shareChange =
@@ -132,10 +128,6 @@ final class MergeRate {
             Math.min(
                 (windowWork - queuedWork) / (loopSeconds - feedbackSeconds / 2),
                 windowWork / (loopSeconds + congestionSeconds)));
-    if (PacingExperiment.getSetting() == PacingExperiment.Setting.MINIMUM_ONLY) {
-      workPerSecond = Math.max(MIN_WORK_PER_SECOND, minimumRate);
-      integratedRate = workPerSecond * queueFactor;
-    }
   }
 
   double getWorkPerSecond() {
