@@ -176,8 +176,8 @@ final class BacklogFetcher {
       if (!backlog.getTransfers().isStale()) {
         sourceSites.add(backlog.getStream().getSite());
       }
-      backlog.tick(roundTripMicros);
       logStall(backlog);
+      backlog.tick(roundTripMicros);
       markChanged(backlog);
     }
     services

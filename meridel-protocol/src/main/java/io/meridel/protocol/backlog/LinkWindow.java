@@ -98,6 +98,18 @@ final class LinkWindow {
     return false;
   }
 
+  /** Returns whether the open requests have had no answer for two round trips. */
+  boolean isIdle() {
+    return inFlightBytes > 0
+        && context.getAge(Math.max(usedAt, answeredAt)) > 2 * roundTripMicros
+        && limit.isOpen();
+  }
+
+  String describeUse() {
+    return "%d of %d KiB of the window of %s in use"
+        .formatted(inFlightBytes >> 10, (long) computeWindowBytes() >> 10, site);
+  }
+
   void onRequest(long byteCount, long pathRoundTripMicros) {
     limit.onRequest(byteCount);
     roundTripMicros = pathRoundTripMicros;

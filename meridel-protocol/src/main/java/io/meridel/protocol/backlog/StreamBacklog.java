@@ -149,10 +149,11 @@ final class StreamBacklog {
               .formatted(services.sink().getUnsyncedBytes() >> 10);
     } else {
       state =
-          "is not requested, with %d KiB of credit and %d KiB of link windows"
+          "is not requested, with %d KiB of credit and %s"
               .formatted(
-                  services.sink().computeCreditBytes(stream) >> 10,
-                  services.selector().sumWindowBytes() >> 10);
+                  Math.min(services.sink().computeCreditBytes(stream), computeUnheldLeadBytes())
+                      >> 10,
+                  closedWindow == null ? "no closed window" : closedWindow.describeUse());
     }
     return "backlog has waited %d ms for batch %s:%d of %s, which %s; it has %d known holders, and %s"
         .formatted(
@@ -236,7 +237,7 @@ final class StreamBacklog {
       return false;
     }
     LinkWindow window = choice.window();
-    if (window != null && !window.isOpen()) {
+    if (window != null && !window.isOpen() && !mayExceedWindow(sequence, candidates, window)) {
       closedWindow = window;
       onClosedWindow.accept(window);
       return false;
@@ -323,6 +324,17 @@ final class StreamBacklog {
     return Math.min(
         services.owners().computePieceLength(meter.getMeanMessageBytes()),
         Long.highestOneBit(Math.max(countMessages(requestBytes), 2 * batchLength - 1)));
+  }
+
+  /**
+   * Requests that wait at a parent site can fill the window of its link. The parent fetches no more
+   * until its view delivers, which may need the next batch of this stream.
+   */
+  private boolean mayExceedWindow(long sequence, List<Holder> candidates, LinkWindow window) {
+    return sequence == stream.getReceived() + 1
+        && isStarving()
+        && window.isIdle()
+        && candidates.stream().anyMatch(Holder::parentSite);
   }
 
   /** Returns whether the held batches are too few for a grant, which runs ahead of delivery. */
