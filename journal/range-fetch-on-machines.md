@@ -158,8 +158,6 @@ Its bucket was refilled for only 60 ms of each pause. That [is fixed](one-rate-f
 **Question.** Which targets of lag and congestion end a merge within twice its limit at the lowest live latency? Hosts differ more between clusters than the settings do, so one long merge changes the setting every 20 s.
 The sites of four servers in the cluster of 92 are congested with no merge at all, so this one has 160 hosts: two sites of 24, one of 2, and the others of 10.
 
-**Second question.** Do the changes that this run suggested end the slow start, and does the merge of the hot site with kills end within twice its limit? It has not run with one rate for a view.
-
 ## Open
 
 1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.

@@ -23,12 +23,6 @@ final class MergeRate {
 
   static final int SMALL_VIEW_SIZE = 8;
 
-  /**
-   * The slower half of a large site is later than the median that it reports. So the load counts
-   * more with each doubling of a view above {@link #SMALL_VIEW_SIZE}, and twice from this many.
-   */
-  private static final double DOUBLINGS_TO_TWICE_THE_LOAD = 3;
-
   /** This congestion counts as the target lag, so backlog yields before admission throttles. */
   private static final double TARGET_CONGESTION_PERCENT = 60;
 
@@ -70,7 +64,6 @@ final class MergeRate {
 
   private double feedbackSeconds = 1;
   private double targetSeconds = MIN_TARGET_SECONDS;
-  private double loadWeight = 1;
 
   /** The rate that applies with no lag. */
   private double integratedRate = MIN_WORK_PER_SECOND;
@@ -96,7 +89,6 @@ final class MergeRate {
     feedbackSeconds = (double) feedbackMicros / SECOND;
     double doublingCount = Math.log((double) memberCount / SMALL_VIEW_SIZE) / Math.log(2);
     targetSeconds = MIN_TARGET_SECONDS + TARGET_SECONDS_PER_DOUBLING * Math.max(0, doublingCount);
-    loadWeight = 1 + Math.clamp(doublingCount / DOUBLINGS_TO_TWICE_THE_LOAD, 0, 1);
   }
 
   /** Prepares the next merge, which starts at the rate that the subscribers take already. */
@@ -115,9 +107,8 @@ final class MergeRate {
   void update(MergeLoad load, double deliveredWork, double minimumRate, double seconds) {
     double measuredLagSeconds = (double) load.lagMillis() * MILLISECOND / SECOND;
     updatePeakRate(deliveredWork, measuredLagSeconds, seconds);
-    double congestionSeconds =
-        loadWeight * targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
-    double lagSeconds = Math.max(loadWeight * measuredLagSeconds, congestionSeconds);
+    double congestionSeconds = targetSeconds * load.congestionPercent() / TARGET_CONGESTION_PERCENT;
+    double lagSeconds = Math.max(measuredLagSeconds, congestionSeconds);
     double idleShare = Math.max(0, 1 - lagSeconds / targetSeconds);
     double shareChange =
         idleShare > 0 ? 1 / FEEDBACK_DELAYS_TO_SLOW_START : -1 / FEEDBACK_DELAYS_TO_END_SLOW_START;
