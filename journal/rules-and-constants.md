@@ -159,7 +159,7 @@ A subscriber does not count if it was over 2 s behind before the merge, is 10 s 
 | Subscriber | A server ignores the slowest tenth of its subscribers, rounded up, unless it has only one. A site or a view ignores the highest lag if it is that of a single subscriber and there is another. Ignored subscribers fall behind until the merge ends. |
 | Subscriber whose history fills the log | After 1 s its server is ejected, and stops counting. |
 | Member | The slower half of a site does not lower the rate, as long as two servers remain, and neither does an outlier. One that falls behind leaves the view, and its clients move. |
-| Site | A site behind a narrow link paces its whole view. The subscribers of the slowest sites do not count while those have at most an eighth of the view's servers. |
+| Site | The subscribers of the slowest sites do not count while those have at most an eighth of the view's servers. Their links pace the view until it has lost 3 s against twice the streams' growth. |
 | A site that changes its leader | A grant that has waited for a site for over 1 s stays where it is until the new group appears, at most for 1 s. |
 | A server that starts | It stays behind its leader, so that it brings no lead into the view. |
 | Any that grants nothing | A batch that has waited 5 s for a grant is delivered. Whoever lacks it is then no longer in sync, and leaves the view. |

@@ -176,8 +176,8 @@ final class BacklogFetcher {
       if (!backlog.getTransfers().isStale()) {
         sourceSites.add(backlog.getStream().getSite());
       }
-      logStall(backlog);
       backlog.tick(roundTripMicros);
+      logStall(backlog);
       markChanged(backlog);
     }
     services

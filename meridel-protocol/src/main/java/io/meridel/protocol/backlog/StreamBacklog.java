@@ -52,6 +52,9 @@ final class StreamBacklog {
   /** The window that has stopped the last request. Until the next tick no other link is tried. */
   private @Nullable LinkWindow closedWindow;
 
+  /** The value of {@link #closedWindow} before the last tick, for the log. */
+  private @Nullable LinkWindow lastClosedWindow;
+
   private long sampledSequence = Long.MAX_VALUE;
   private long sampledAt;
   private long pausedUntil;
@@ -153,7 +156,7 @@ final class StreamBacklog {
               .formatted(
                   Math.min(services.sink().computeCreditBytes(stream), computeUnheldLeadBytes())
                       >> 10,
-                  closedWindow == null ? "no closed window" : closedWindow.describeUse());
+                  lastClosedWindow == null ? "no closed window" : lastClosedWindow.describeUse());
     }
     return "backlog has waited %d ms for batch %s:%d of %s, which %s; it has %d known holders, and %s"
         .formatted(
@@ -290,6 +293,7 @@ final class StreamBacklog {
 
   /** Times the requests, and ends the fetch once it has all that was known a moment ago. */
   void tick(long roundTripMicros) {
+    lastClosedWindow = closedWindow;
     closedWindow = null;
     transfers.tick(roundTripMicros, isStarving());
     if (context.getAge(sampledAt) >= SECOND / 4 + 3 * roundTripMicros / 2) {

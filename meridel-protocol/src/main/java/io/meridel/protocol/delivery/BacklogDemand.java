@@ -100,6 +100,10 @@ final class BacklogDemand {
     return Math.max(DelayController.MIN_RATE_TO_GROWTH * growth, growth + remainingWork / seconds);
   }
 
+  double getGrowthPerSecond() {
+    return growthPerSecond;
+  }
+
   double getBytesPerWork() {
     return bytesPerWork;
   }

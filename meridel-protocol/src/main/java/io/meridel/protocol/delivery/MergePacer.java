@@ -52,6 +52,15 @@ public final class MergePacer {
    */
   private static final double DELIVERY_LAG_TARGET_COUNT = 3;
 
+  /**
+   * A view waits for its slowest sites only while it delivers this multiple of the streams' growth,
+   * at which a merge takes as long as its split.
+   */
+  private static final double AWAITED_RATE_TO_GROWTH = 2;
+
+  /** A view stops waiting for those sites once it has lost this much time at that rate. */
+  private static final double MAX_DEFICIT_SECONDS = 3;
+
   /** Smaller changes of the load cause no report. */
   private static final int LOAD_RESOLUTION = 5;
 
@@ -73,6 +82,7 @@ public final class MergePacer {
   private double minimumRate;
   private double meanCongestionRatio;
   private double lastingCongestionPercent;
+  private double deficitSeconds;
   private int previousMemberCount;
   private long sampledAt;
   private long updatedAt;
@@ -149,11 +159,14 @@ public final class MergePacer {
     if (merging && !joined) {
       minimumRate = computeMinimumRate();
       rate.update(followedLoad, foreignWork, minimumRate, seconds);
+      updateDeficit(seconds);
       logProgress();
     } else {
+      deficitSeconds = 0;
       minimumRate = 0;
       rate.reset(liveWorkPerSecond);
     }
+    load.setSkippingSlowSites(deficitSeconds > MAX_DEFICIT_SECONDS);
     foreignWork = 0;
     liveWork = 0;
     double workPerSecond = rate.getWorkPerSecond();
@@ -201,6 +214,15 @@ public final class MergePacer {
     return new MergeLoad(
         roundLoad((double) (subscriberLagMicros - subscriberBaseline.getMicros()) / MILLISECOND),
         roundLoad(100 * meanCongestionRatio));
+  }
+
+  /** A deficit above the maximum stays, since a skipped site would stop the view to catch up. */
+  private void updateDeficit(double seconds) {
+    double expectedRate =
+        Math.min(rate.getWorkPerSecond(), AWAITED_RATE_TO_GROWTH * demand.getGrowthPerSecond());
+    if (expectedRate > 0 && deficitSeconds <= MAX_DEFICIT_SECONDS) {
+      deficitSeconds = Math.max(0, deficitSeconds + seconds - foreignWork / expectedRate);
+    }
   }
 
   private double computeMinimumRate() {

@@ -326,11 +326,16 @@ public final class ProgressAggregator {
         delivered > own.delivered() ? delivered : 0);
   }
 
-  /** A skipped site still bounds the grant to what has crossed its links. */
-  private static void addGrant(
-      PacingQuantile grants, ProgressRow row, boolean granting, int serverCount) {
+  /**
+   * A skipped site still bounds the grant to what has crossed its links, unless that is too slow.
+   */
+  private void addGrant(PacingQuantile grants, ProgressRow row, boolean granting, int serverCount) {
+    long skippedLimit =
+        context.getLoad().isSkippingSlowSites() && context.isEnabled(Rule.STRAGGLER_LEAVES_VIEW)
+            ? Frontier.MAX_SEQUENCE
+            : row.getAvailable();
     grants.addSource(
-        row.getGranted(), row.getAvailable(), granting, GrantBasis.NO_SUBSCRIBER, serverCount);
+        row.getGranted(), skippedLimit, granting, GrantBasis.NO_SUBSCRIBER, serverCount);
   }
 
   /** The combination of one stream's rows. */

@@ -33,6 +33,7 @@ public final class LoadSignals {
   private double congestionRatio;
   private long deliveryLagMicros;
   private boolean merging;
+  private boolean skippingSlowSites;
   private MergeLoad ownMergeLoad = MergeLoad.IDLE;
   private double mergeBytesPerSecond;
   private int ownProducerRate;
@@ -211,6 +212,15 @@ public final class LoadSignals {
   /** Returns whether backlog is paced, and so can yield to live traffic. */
   public boolean isMerging() {
     return merging;
+  }
+
+  /** Returns whether a grant may exceed what the slowest eighth of the view has received. */
+  public boolean isSkippingSlowSites() {
+    return skippingSlowSites;
+  }
+
+  public void setSkippingSlowSites(boolean skipping) {
+    skippingSlowSites = skipping;
   }
 
   public MergeLoad getOwnMergeLoad() {

@@ -76,6 +76,38 @@ class PacingScenarioTest {
   }
 
   @Test
+  void smallSiteThatCannotKeepUpDoesNotSlowTheMerge() {
+    Settings settings = Settings.createUniform(10, 2);
+    settings.cacheBytes = 64 << 20;
+    Scenario scenario = new Scenario(settings);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer narrow = scenario.getServer("site10-1");
+    List<SimulatedServer> others = simulation.getServersExcept(simulation.getSite(10));
+    others.forEach(other -> scenario.network.setCapacity(narrow, other, 60_000));
+    List<SimulatedServer> receivers = simulation.getSite(2);
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    SimulatedClient source = scenario.startTraffic(scenario.getServer("site1-1"), 20, 5, 2000);
+    List<SimulatedClient> live = scenario.startTraffic(simulation.getSite(3), 5);
+    scenario.runFor(10 * SECOND);
+    SentMessage lastOfSplit = source.getMessages().getLast();
+
+    heal.run();
+    long healMicros = simulation.getNowMicros();
+
+    // The 2 MB take over 16 s on two links of the narrow site.
+    scenario.waitForDelivery(lastOfSplit, receivers, 7 * SECOND);
+    scenario.runFor(8 * SECOND);
+    scenario.waitForDelivery(source.getMessages().getLast(), receivers, 2 * SECOND);
+    scenario.checkLatency(
+        live,
+        scenario.getSubscribers(receivers),
+        new Scenario.Interval(healMicros, simulation.getNowMicros() - SECOND),
+        1000);
+    others.forEach(other -> scenario.network.setCapacity(narrow, other, 10_000_000));
+    scenario.finish();
+  }
+
+  @Test
   void lateStreamOfOwnViewIsNotSentAsBacklog() {
     Scenario scenario = new Scenario(2, 2);
     List<SimulatedServer> receivers = scenario.simulation.getSite(2);
