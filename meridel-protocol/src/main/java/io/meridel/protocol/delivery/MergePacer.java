@@ -129,6 +129,8 @@ public final class MergePacer {
   }
 
   /**
+   * Updates the rate, and refills the bucket.
+   *
    * @param serverCount the size of the cluster
    * @param feedbackMicros the time until the view's load shows a change of the rate
    */
