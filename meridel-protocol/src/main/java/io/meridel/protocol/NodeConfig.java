@@ -1,5 +1,6 @@
 package io.meridel.protocol;
 
+import java.util.function.Supplier;
 import io.meridel.wire.Release;
 import io.meridel.wire.ServerInfo;
 import java.util.List;
@@ -34,16 +35,18 @@ public record NodeConfig(
    * @param fileSystemBytes gives the present size of the log's file system
    * @param outdatedFile whether an earlier disk knew servers that the cluster file lacks
    * @param backlogMemoryBytes the limit on the backlog that is requested and not yet in the log
+   * @param configuredServers reads the servers that the cluster file lists now
    */
   public record Host(
       boolean defaultBudget,
       LongSupplier fileSystemBytes,
       boolean outdatedFile,
-      long backlogMemoryBytes) {
+      long backlogMemoryBytes,
+      Supplier<List<ServerInfo>> configuredServers) {
     public static final Host DEFAULT = new Host(false, () -> Long.MAX_VALUE, false);
 
     public Host(boolean defaultBudget, LongSupplier fileSystemBytes, boolean outdatedFile) {
-      this(defaultBudget, fileSystemBytes, outdatedFile, 64 << 20);
+      this(defaultBudget, fileSystemBytes, outdatedFile, 64 << 20, List::of);
     }
   }
 

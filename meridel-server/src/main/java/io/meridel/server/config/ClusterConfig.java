@@ -79,7 +79,7 @@ public record ClusterConfig(
           Map<String, Object> overrides = ClusterRules.merge(settings, server.settings());
           overrides.putIfAbsent("logBudget", Settings.computeDefaultBudget(diskBytes).toString());
           Settings effective = Settings.DEFAULTS.override(overrides);
-          return new LocalConfig(this, site, server, effective, baseDirectory);
+          return new LocalConfig(this, site, server, effective, baseDirectory, null);
         }
       }
     }

@@ -1,5 +1,8 @@
 package io.meridel.server.config;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
 import io.meridel.protocol.NodeConfig;
 import io.meridel.wire.ServerInfo;
 import java.nio.file.Files;
@@ -8,16 +11,24 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster file as one server sees it. */
+/**
+ * The cluster file as one server sees it.
+ *
+ * @param clusterFile null if {@code cluster} was not read from a file
+ */
 public record LocalConfig(
     ClusterConfig cluster,
     SiteConfig site,
     ServerConfig server,
     Settings settings,
-    Path baseDirectory) {
+    Path baseDirectory,
+    @Nullable Path clusterFile) {
+  private static final Logger LOG = LoggerFactory.getLogger("server");
+
   public static LocalConfig read(Path clusterFile, String serverId) {
-    return ClusterConfig.read(clusterFile)
+    LocalConfig config = ClusterConfig.read(clusterFile)
         .select(serverId, clusterFile.toAbsolutePath().resolveSibling(""));
+    return new LocalConfig(config.cluster, config.site, config.server, config.settings, config.baseDirectory, clusterFile);
   }
 
   public ServerInfo getServerInfo() {
@@ -70,8 +81,19 @@ public record LocalConfig(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
             new AddedServersFile(this).isClusterFileOutdated(),
-            readMemoryLimits().computeBacklogBytes()),
+            readMemoryLimits().computeBacklogBytes(), this::readConfiguredServers),
         Build.RELEASE);
+  }
+
+  /** Returns the servers that the cluster file lists now, or at the start if it is unusable. */
+  private List<ServerInfo> readConfiguredServers() {
+    try {
+      ClusterConfig current = clusterFile == null ? cluster : ClusterConfig.read(clusterFile);
+      return (current.clusterId().equals(cluster.clusterId()) ? current : cluster).getRoster();
+    } catch (ConfigException e) {
+      LOG.warn("cannot read the cluster file again: {}", e.getMessage());
+      return cluster.getRoster();
+    }
   }
 
   public MemoryLimits readMemoryLimits() {

@@ -76,6 +76,19 @@ class ClusterConfigTest {
   }
 
   @Test
+  void configuredServersFollowTheFileWhileItIsUsable() throws IOException {
+    var servers =
+        LocalConfig.read(writeFile(VALID), "a").createNodeConfig(false).host().configuredServers();
+    String updated = VALID.replace("\"id\": \"b\"", "\"id\": \"c\"");
+    writeFile(updated);
+    assertThat(servers.get()).extracting(ServerInfo::name).containsExactly("a", "c");
+    for (String text : List.of("{", updated.replace("rail", "other"))) {
+      writeFile(text);
+      assertThat(servers.get()).extracting(ServerInfo::name).containsExactly("a", "b");
+    }
+  }
+
+  @Test
   void readsWhatItWritesAndWhatEditorsSave() throws IOException {
     ClusterConfig expected = ClusterConfig.read(writeFile(VALID));
     assertThat(ClusterConfig.read(writeFile("\uFEFF\r\n" + VALID.replace("\n", "\r\n"))))

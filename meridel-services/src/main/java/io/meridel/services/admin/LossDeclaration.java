@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Declares the next messages of a stream or producer lost, at a server that waits for them. Every
- * server of the roster and of the operator's cluster file must answer that it has no copy, and so
+ * server of the roster, of the operator's cluster file and of a server's own file must answer that it has no copy, and so
  * must each retired one that answers. The answers also give the end of the range: it stops before
  * the first batch that still exists.
  */
@@ -187,9 +187,26 @@ public final class LossDeclaration extends Operation {
     if (!absent.isEmpty()) {
       throw AdminException.createConflict(
           String.join(", ", mergedRoster.getSortedNames(absent))
-              + " did not answer and may have the messages; reconnect them, or retire those that are destroyed");
+              + " did not answer and may have the messages; reconnect them, or retire those that are destroyed" + describeUnlistedServer(absent));
     }
     declare();
+  }
+
+  /** Names the source of a server that neither this roster nor the operator's file has. */
+  private String describeUnlistedServer(List<Long> absent) {
+    Set<Long> unlisted = new TreeSet<>(absent);
+    unlisted.removeIf(roster::contains);
+    request.servers().forEach(server -> unlisted.remove(server.computeId()));
+    for (Map.Entry<Long, AdminFrame.LossAnswer> entry : answersByServer.entrySet()) {
+      for (ControlRecord change : entry.getValue().rosterChanges()) {
+        if (change instanceof ControlRecord.AddServer(ServerInfo server)
+            && unlisted.contains(server.computeId())) {
+          return "; the given cluster file lacks %s, which the log or the cluster file of %s has"
+              .formatted(server.name(), mergedRoster.getName(entry.getKey()));
+        }
+      }
+    }
+    return "";
   }
 
   /** A file that lacks a member may also lack a server that only retired ones know. */
@@ -247,9 +264,7 @@ public final class LossDeclaration extends Operation {
     }
     if (header != null && held.blockReason() instanceof DeliveryRule.ProducerGap gap) {
       long next = log.getProducerMark(gap.producer()) + 1;
-      return responder
-                  .answerQuery(new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
-                  .storedSequence()
+      return responder.findProducerSequence(new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
               <= next
           ? null
           : new Wait(gap.producer().toString(), header.timestampMillis(), false);

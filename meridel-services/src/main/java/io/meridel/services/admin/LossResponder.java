@@ -1,5 +1,7 @@
 package io.meridel.services.admin;
 
+import io.meridel.protocol.link.Peer;
+import io.meridel.wire.ServerInfo;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.retention.BaselineCoverage;
 import io.meridel.protocol.roster.Roster;
@@ -66,11 +68,10 @@ public final class LossResponder {
    */
   AdminFrame.LossAnswer answerQuery(AdminFrame.LossQuery query) {
     if (query.stream() == Ids.NONE) {
-      long mark = context.getLog().getProducerMark(query.producer());
       return new AdminFrame.LossAnswer(
           query.queryId(),
-          mark >= query.firstSequence() ? query.firstSequence() : findHeldSequence(query),
-          mark,
+          findProducerSequence(query),
+          context.getLog().getProducerMark(query.producer()),
           false,
           Frontier.EMPTY,
           listRosterRecords());
@@ -86,16 +87,26 @@ public final class LossResponder {
         listRosterRecords());
   }
 
+  /** Returns the queried producer's lowest sequence number that this server can provide. */
+  long findProducerSequence(AdminFrame.LossQuery query) {
+    return context.getLog().getProducerMark(query.producer()) >= query.firstSequence()
+        ? query.firstSequence()
+        : findHeldSequence(query);
+  }
+
   /**
-   * A server that is linked may have messages, although its addition is behind the queried ones.
+   * A server that is linked, or that this server's cluster file lists, may have messages although
+   * its addition is behind the queried ones.
    */
   private List<ControlRecord> listRosterRecords() {
     Roster roster = links.getRoster();
+    Stream<ServerInfo> knownServers = Stream.concat(links.getLivePeers().stream().map(Peer::getInfo),
+        context.getConfig().host().configuredServers().get().stream());
     return Stream.concat(
             roster.listRecords().stream(),
-            links.getLivePeers().stream()
-                .filter(peer -> roster.find(peer.getId()) == null)
-                .map(peer -> new ControlRecord.AddServer(peer.getInfo())))
+            knownServers
+                .filter(server -> roster.find(server.computeId()) == null)
+                .map(ControlRecord.AddServer::new))
         .toList();
   }
 

@@ -4,6 +4,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.meridel.protocol.NodeConfig;
+import io.meridel.wire.ServerInfo;
 import io.meridel.core.node.ProtocolNode;
 import io.meridel.protocol.NodeStatus;
 import io.meridel.protocol.Publisher;
@@ -130,6 +132,26 @@ class LostRangeScenarioTest extends OperationsScenarioFixture {
 
     assertThat(declareWithFile(simulation, server, waitingFor, oldFile))
         .contains("is not lost: " + simulation.getServers().getLast());
+  }
+
+  /** The servers' files were updated after their start, and the operator's was not. */
+  @Test
+  void declarationAsksAServerThatOnlyTheFilesOfTheServersList() {
+    Settings settings = new Settings(List.of(2, 1));
+    List<ServerInfo> configuredServers = new ArrayList<>();
+    settings.host =
+        new NodeConfig.Host(false, () -> Long.MAX_VALUE, false, 64 << 20, () -> configuredServers);
+    Scenario scenario = createScenario(settings);
+    Simulation simulation = scenario.simulation;
+    List<SimulatedServer> oldFile = simulation.getServers();
+    scenario.isolate(simulation.getSite(2));
+    String waitingFor = storeAtAddedServerAndRetire(scenario);
+    simulation.getServers().forEach(server -> configuredServers.add(server.getInfo()));
+    SimulatedServer added = simulation.getServers().getLast();
+
+    assertThat(declareWithFile(simulation, scenario.getServer("site1-1"), waitingFor, oldFile))
+        .startsWith(added + " did not answer")
+        .contains("the given cluster file lacks " + added);
   }
 
   /** No reachable server can know of the server that the retired one added. */

@@ -48,7 +48,7 @@ public sealed interface AdminFrame extends PeerFrame {
    * @param storedSequence the lowest queried sequence number that the sender can provide
    * @param writing whether the sender may still append to the stream
    * @param rosterChanges those that the sender has delivered, which may follow the lost messages,
-   *     and an addition of each other server that it has a link to
+   *     and an addition of each other server that it has a link to or that its cluster file lists
    */
   @Tag(53)
   record LossAnswer(
