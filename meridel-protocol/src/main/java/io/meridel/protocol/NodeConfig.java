@@ -1,11 +1,11 @@
 package io.meridel.protocol;
 
-import java.util.function.Supplier;
 import io.meridel.wire.Release;
 import io.meridel.wire.ServerInfo;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The settings of one node.

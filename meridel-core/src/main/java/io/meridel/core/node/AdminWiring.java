@@ -1,11 +1,13 @@
 package io.meridel.core.node;
 
+import io.meridel.protocol.Subscription;
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.membership.Readiness;
 import io.meridel.protocol.query.FrontierQueries;
 import io.meridel.protocol.query.MessageRouter;
 import io.meridel.protocol.sequencing.Publishing;
 import io.meridel.protocol.subscription.CursorLocator;
+import io.meridel.protocol.subscription.Subscriptions;
 import io.meridel.protocol.view.CurrentView;
 import io.meridel.services.admin.Administration;
 import io.meridel.services.admin.BacklogLimitSetting;
@@ -25,6 +27,7 @@ import io.meridel.services.admin.ReplicatedConfig;
 import io.meridel.services.admin.RetirementRisk;
 import io.meridel.services.admin.RosterChange;
 import io.meridel.wire.ControlRecord;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
 import java.util.List;
 
@@ -35,7 +38,8 @@ record AdminWiring(
     CurrentView view,
     Publishing publishing,
     FrontierQueries queries,
-    MessageRouter router)
+    MessageRouter router,
+    Subscriptions subscriptions)
     implements DurableSubscriptions.Peers {
   static Administration createAdministration(NodeAssembly parts) {
     DurableSubscriptions durableSubscriptions =
@@ -52,7 +56,8 @@ record AdminWiring(
                 parts.view,
                 parts.publishing,
                 parts.queries,
-                parts.router),
+                parts.router,
+                parts.subscriptions),
             new PauseCatchUp(
                 parts.context, parts.links, parts.view, parts.readiness, parts.barrier));
     Drain drain =
@@ -187,6 +192,11 @@ record AdminWiring(
   @Override
   public List<Long> listViewMembers() {
     return view.getMembers();
+  }
+
+  @Override
+  public Subscription openSubscription(Frontier cursor) {
+    return subscriptions.open(new Subscription.Start.After(cursor), false);
   }
 
   @Override

@@ -1,15 +1,15 @@
 package io.meridel.server.config;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
 import io.meridel.protocol.NodeConfig;
 import io.meridel.wire.ServerInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cluster file as one server sees it.
@@ -26,9 +26,16 @@ public record LocalConfig(
   private static final Logger LOG = LoggerFactory.getLogger("server");
 
   public static LocalConfig read(Path clusterFile, String serverId) {
-    LocalConfig config = ClusterConfig.read(clusterFile)
-        .select(serverId, clusterFile.toAbsolutePath().resolveSibling(""));
-    return new LocalConfig(config.cluster, config.site, config.server, config.settings, config.baseDirectory, clusterFile);
+    LocalConfig config =
+        ClusterConfig.read(clusterFile)
+            .select(serverId, clusterFile.toAbsolutePath().resolveSibling(""));
+    return new LocalConfig(
+        config.cluster,
+        config.site,
+        config.server,
+        config.settings,
+        config.baseDirectory,
+        clusterFile);
   }
 
   public ServerInfo getServerInfo() {
@@ -81,7 +88,8 @@ public record LocalConfig(
             !ClusterRules.merge(cluster.settings(), server.settings()).containsKey("logBudget"),
             () -> readDiskBytes(getDataDirectory()),
             new AddedServersFile(this).isClusterFileOutdated(),
-            readMemoryLimits().computeBacklogBytes(), this::readConfiguredServers),
+            readMemoryLimits().computeBacklogBytes(),
+            this::readConfiguredServers),
         Build.RELEASE);
   }
 

@@ -149,6 +149,8 @@ public final class Administration implements ReplicatedStateMachine {
           durableSubscriptions.queries.onQuery(sender, query);
       case SubscriptionFrame.CursorAnswer answer ->
           durableSubscriptions.queries.onAnswer(sender, answer);
+      case SubscriptionFrame.MatchQuery query -> durableSubscriptions.scans.onQuery(sender, query);
+      case SubscriptionFrame.MatchPage page -> durableSubscriptions.fetcher.onPage(page);
       case AdminFrame.ConfigQuery query -> sender.send(config.answerQuery(query));
       case AdminFrame.ConfigPage page -> fetcher.onPage(sender, page);
       case AdminFrame.ConfigPush push -> fetcher.mergeEntries(push.entries());

@@ -16,12 +16,14 @@ import io.meridel.services.durable.SessionPins;
 import io.meridel.wire.ControlRecord.DurableCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import io.meridel.wire.peer.SubscriptionFrame.MatchPage;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,7 @@ final class Attachments {
   private final DurablePins pins;
   private final LogSpace space;
   private final CopyPlacement placement;
+  private final MatchFetcher fetcher;
   private final Map<String, Attached> attachmentsByName = new LinkedHashMap<>();
 
   /** See {@link ReaderAttachment#getBypassedCursor}. */
@@ -83,6 +86,7 @@ final class Attachments {
     pins = parts.pins;
     space = parts.space;
     placement = parts.placement;
+    fetcher = parts.fetcher;
   }
 
   Resumption getResumption(String name) {
@@ -108,6 +112,37 @@ final class Attachments {
             return attached == null
                 || !isAttached(name, attached.attachment())
                 || Attachments.this.redirectClient(name, position);
+          }
+
+          @Override
+          public boolean canFetchMatches(Frontier position) {
+            return attached != null
+                && isAttached(name, attached.attachment())
+                && fetcher.canFetchMatches(name, position);
+          }
+
+          @Override
+          public void fetchMatches(
+              Frontier position, long previousQueryId, Consumer<MatchPage> callback) {
+            fetcher.fetchMatches(name, position, previousQueryId, callback);
+          }
+
+          @Override
+          public void onFetchFailed() {
+            if (attached != null && isAttached(name, attached.attachment())) {
+              endAttachment(name, DurableErrors.createFetchError(name));
+            }
+          }
+
+          @Override
+          public Frontier findAcknowledgedCursor() {
+            DurableCopy local = pins.findCopy(name);
+            return attached != null
+                    && isAttached(name, attached.attachment())
+                    && local != null
+                    && streams.implies(attached.resumption().skipped(), local.skipped())
+                ? local.cursor()
+                : Frontier.EMPTY;
           }
 
           @Override

@@ -52,6 +52,7 @@ final class CopyAttacher {
   private final CursorExchange exchange;
   private final CopyCoverage coverage;
   private final DeletionWaits deletionWaits;
+  private final MatchFetcher fetcher;
   private final Attachments attachments;
   private final LocalCopies localCopies;
   private final RequestChecks checks;
@@ -76,6 +77,7 @@ final class CopyAttacher {
     exchange = parts.exchange;
     coverage = parts.coverage;
     deletionWaits = parts.deletionWaits;
+    fetcher = parts.fetcher;
     this.attachments = attachments;
     this.localCopies = localCopies;
     this.checks = checks;
@@ -214,6 +216,14 @@ final class CopyAttacher {
     Frontier skipped = request.selectSkipped(copy);
     boolean skipsMessages =
         streams.canExpand(merged.cursor()) && !ranges.covers(merged.getRange(), skipped);
+    if (skipsMessages
+        && !request.hasReadCursor()
+        && placement.listCompleteHolders(merged).isEmpty()
+        && fetcher.canFetchMatches(name, merged.cursor())) {
+      attachments.markConfirmed(name, merged.skipped(), merged.cursor());
+      attachment.onAttached(merged.cursor(), merged.origin() == CursorOrigin.GAP);
+      return;
+    }
     AdminException refusal = skipsMessages ? findLaterStartRefusal(merged, request) : null;
     if (refusal != null) {
       attachments.endAttachment(name, refusal);

@@ -74,6 +74,14 @@ record CopyPlacement(long selfId, Roster roster, SharedCopies shared, DurableRan
         .toList();
   }
 
+  /** Returns the complete copies whose starts have not skipped all that {@code local} has. */
+  Stream<DurableCopy> streamOtherStarts(DurableCopy local) {
+    return shared.listSameGeneration(local).stream()
+        .filter(other -> other.server() != selfId && other.isConfirmed() && isComplete(other))
+        .filter(other -> other.filters().equals(local.filters()))
+        .filter(other -> !ranges.streams().implies(other.skipped(), local.skipped()));
+  }
+
   /** Returns the name of a subscription whose complete copies are all at {@code servers}. */
   Optional<String> findCopyOnlyAt(Collection<Long> servers) {
     return shared

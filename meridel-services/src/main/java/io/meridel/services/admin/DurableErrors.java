@@ -35,6 +35,13 @@ final class DurableErrors {
             + " bytes, and are no longer kept; delete it to use the name again");
   }
 
+  static AdminException createFetchError(String name) {
+    return new AdminException(
+        ErrorCode.UNAVAILABLE,
+        formatPinName(name)
+            + " was created twice, and the server with the messages that this one has skipped is unavailable");
+  }
+
   static AdminException createCatchingUpError(String name) {
     return new AdminException(
         ErrorCode.UNAVAILABLE,

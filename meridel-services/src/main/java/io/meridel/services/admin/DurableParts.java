@@ -38,6 +38,7 @@ final class DurableParts {
   final CursorExchange exchange;
   final CopyCoverage coverage;
   final DeletionWaits deletionWaits;
+  final MatchFetcher fetcher;
 
   DurableParts(
       Context context,
@@ -64,5 +65,6 @@ final class DurableParts {
     this.deletionWaits = new DeletionWaits(context, journal, syncQueue, tombstones, peers);
     this.exchange = new CursorExchange(context, peers.links(), peers::isInView, pins, shared);
     this.coverage = new CopyCoverage(context, streams, pins, space, shared, placement, peers);
+    this.fetcher = new MatchFetcher(this);
   }
 }

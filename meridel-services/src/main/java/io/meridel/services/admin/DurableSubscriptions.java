@@ -19,6 +19,7 @@ import io.meridel.services.durable.DurableLimits;
 import io.meridel.services.durable.DurablePins;
 import io.meridel.services.durable.DurableRanges;
 import io.meridel.services.durable.LogSpace;
+import io.meridel.services.durable.MatchScans;
 import io.meridel.services.durable.SharedCopies;
 import io.meridel.services.durable.Tombstones;
 import io.meridel.wire.ControlRecord.DurableCopy;
@@ -186,6 +187,9 @@ public final class DurableSubscriptions {
     MessageRouter router();
 
     FrontierQueries queries();
+
+    /** Opens a subscription without views, for the reads of another server. */
+    Subscription openSubscription(Frontier cursor);
   }
 
   public final ConsumerGroups groups;
@@ -194,6 +198,8 @@ public final class DurableSubscriptions {
   final DurableRecords records;
 
   final CursorQueries queries;
+  final MatchFetcher fetcher;
+  final MatchScans scans;
   private final Context context;
   private final Roster roster;
   private final StreamTable streams;
@@ -250,6 +256,8 @@ public final class DurableSubscriptions {
     this.exchange = parts.exchange;
     this.coverage = parts.coverage;
     this.deletionWaits = parts.deletionWaits;
+    fetcher = parts.fetcher;
+    scans = new MatchScans(context, locator, pins, space, peers::openSubscription);
     attachments = new Attachments(parts);
     localCopies = new LocalCopies(parts, attachments);
     limiter = new CopyLimiter(parts, attachments, localCopies);
@@ -502,6 +510,8 @@ public final class DurableSubscriptions {
     arbiter.tick();
     groups.tick();
     exchange.tick();
+    fetcher.tick();
+    scans.tick();
     deletionWaits.tick();
     coverage.checkGaps(localCopies::onCompletenessChanged);
     if (!roster.contains(context.getSelfId())) {

@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Declares the next messages of a stream or producer lost, at a server that waits for them. Every
- * server of the roster, of the operator's cluster file and of a server's own file must answer that it has no copy, and so
- * must each retired one that answers. The answers also give the end of the range: it stops before
- * the first batch that still exists.
+ * server of the roster, of the operator's cluster file and of a server's own file must answer that
+ * it has no copy, and so must each retired one that answers. The answers also give the end of the
+ * range: it stops before the first batch that still exists.
  */
 public final class LossDeclaration extends Operation {
   private static final long QUERY_INTERVAL = 500 * MILLISECOND;
@@ -187,7 +187,8 @@ public final class LossDeclaration extends Operation {
     if (!absent.isEmpty()) {
       throw AdminException.createConflict(
           String.join(", ", mergedRoster.getSortedNames(absent))
-              + " did not answer and may have the messages; reconnect them, or retire those that are destroyed" + describeUnlistedServer(absent));
+              + " did not answer and may have the messages; reconnect them, or retire those that are destroyed"
+              + describeUnlistedServer(absent));
     }
     declare();
   }
@@ -264,7 +265,8 @@ public final class LossDeclaration extends Operation {
     }
     if (header != null && held.blockReason() instanceof DeliveryRule.ProducerGap gap) {
       long next = log.getProducerMark(gap.producer()) + 1;
-      return responder.findProducerSequence(new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
+      return responder.findProducerSequence(
+                  new AdminFrame.LossQuery(Ids.NONE, Ids.NONE, gap.producer(), next))
               <= next
           ? null
           : new Wait(gap.producer().toString(), header.timestampMillis(), false);

@@ -1,8 +1,7 @@
 package io.meridel.services.admin;
 
-import io.meridel.protocol.link.Peer;
-import io.meridel.wire.ServerInfo;
 import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.retention.BaselineCoverage;
 import io.meridel.protocol.roster.Roster;
 import io.meridel.protocol.runtime.Context;
@@ -18,6 +17,7 @@ import io.meridel.wire.BatchHeader;
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.peer.AdminFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -100,8 +100,10 @@ public final class LossResponder {
    */
   private List<ControlRecord> listRosterRecords() {
     Roster roster = links.getRoster();
-    Stream<ServerInfo> knownServers = Stream.concat(links.getLivePeers().stream().map(Peer::getInfo),
-        context.getConfig().host().configuredServers().get().stream());
+    Stream<ServerInfo> knownServers =
+        Stream.concat(
+            links.getLivePeers().stream().map(Peer::getInfo),
+            context.getConfig().host().configuredServers().get().stream());
     return Stream.concat(
             roster.listRecords().stream(),
             knownServers

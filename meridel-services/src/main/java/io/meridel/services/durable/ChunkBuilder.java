@@ -55,6 +55,11 @@ final class ChunkBuilder {
     return entries.isEmpty() && duplicates.isEmpty();
   }
 
+  /** Returns the encoded entries. */
+  List<byte[]> getEntries() {
+    return entries;
+  }
+
   /** Returns an estimate of the size of the file. */
   long getEncodedBytes() {
     return encodedBytes;

@@ -2,8 +2,10 @@ package io.meridel.services.durable;
 
 import io.meridel.wire.Codec;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.MessageId;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The index of a chunk, which is a spill file's entries in delivery order, or one page of it.
@@ -18,6 +20,16 @@ public record ChunkIndex(
 
   /** An estimate of the encoded size of a {@link Duplicate}. */
   static final int DUPLICATE_BYTES = 32;
+
+  /** Raises each producer's entry in {@code marks} to its last duplicate in {@code covered}. */
+  static void addCoveredMarks(
+      List<Duplicate> duplicates, Frontier covered, Map<ProducerId, Long> marks) {
+    for (Duplicate duplicate : duplicates) {
+      if (covered.get(duplicate.stream()) >= duplicate.sequence()) {
+        marks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
+      }
+    }
+  }
 
   /**
    * The messages that match one filter.

@@ -63,28 +63,48 @@ record ChunkSlice(ArrayDeque<Candidate> candidates, long nextOffset, long byteCo
       if (byteCount >= SpillBuffers.READ_BYTES) {
         return Optional.of(new ChunkSlice(candidates, offset, byteCount));
       }
-      int previousCount = candidates.size();
-      int batchBytes = 0;
-      switch (file.readEntry(offset).orElse(null)) {
-        case null -> {
-          return Optional.empty();
-        }
-        case SpillEntry.Loss loss -> {
-          if (!covered.covers(loss.position())) {
-            candidates.add(new LossCandidate(offset, loss));
-          }
-        }
-        case SpillEntry.Excerpt excerpt -> {
-          batchBytes = excerpt.batch().length;
-          addMessages(offset, SourceBatch.parseExcerpt(excerpt), trie, covered, candidates);
-        }
+      Optional<SpillEntry> entry = file.readEntry(offset);
+      if (entry.isEmpty()) {
+        return Optional.empty();
       }
-      int addedCount = candidates.size() - previousCount;
-      if (addedCount > 0) {
-        byteCount += ENTRY_OVERHEAD_BYTES + batchBytes + CANDIDATE_BYTES * addedCount;
-      }
+      byteCount += addEntry(offset, entry.get(), trie, covered, candidates);
     }
     return Optional.of(new ChunkSlice(candidates, END_OFFSET, byteCount));
+  }
+
+  /** Blocks. Returns the events of the encoded {@code entries} that another server has selected. */
+  static ChunkSlice parseEntries(List<byte[]> entries) {
+    FilterTrie<String> trie = SourceBatch.createTrie(List.of("#"));
+    ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+    long byteCount = 0;
+    for (byte[] entry : entries) {
+      byteCount += addEntry(0, SpillEntry.CODEC.decode(entry), trie, Frontier.EMPTY, candidates);
+    }
+    return new ChunkSlice(candidates, END_OFFSET, byteCount);
+  }
+
+  /** Returns an estimate of the heap that the added candidates keep. */
+  private static long addEntry(
+      long offset,
+      SpillEntry entry,
+      FilterTrie<String> trie,
+      Frontier covered,
+      ArrayDeque<Candidate> candidates) {
+    int previousCount = candidates.size();
+    int batchBytes = 0;
+    switch (entry) {
+      case SpillEntry.Loss loss -> {
+        if (!covered.covers(loss.position())) {
+          candidates.add(new LossCandidate(offset, loss));
+        }
+      }
+      case SpillEntry.Excerpt excerpt -> {
+        batchBytes = excerpt.batch().length;
+        addMessages(offset, SourceBatch.parseExcerpt(excerpt), trie, covered, candidates);
+      }
+    }
+    int addedCount = candidates.size() - previousCount;
+    return addedCount == 0 ? 0 : ENTRY_OVERHEAD_BYTES + batchBytes + CANDIDATE_BYTES * addedCount;
   }
 
   private static void addMessages(

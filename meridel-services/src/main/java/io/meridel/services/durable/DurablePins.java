@@ -199,6 +199,10 @@ public final class DurablePins implements HistoryPins {
         .toList();
   }
 
+  SpillStore getStore() {
+    return store;
+  }
+
   long getCompletenessVersion() {
     return store.getCompletenessVersion();
   }

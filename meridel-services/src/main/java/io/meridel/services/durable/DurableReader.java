@@ -12,8 +12,11 @@ import io.meridel.services.durable.FilteredCopies.Member;
 import io.meridel.storage.SpillFiles;
 import io.meridel.wire.Batch;
 import io.meridel.wire.Frontier;
+import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.message.MessageId;
+import io.meridel.wire.peer.SubscriptionFrame.MatchPage;
+import io.meridel.wire.peer.SubscriptionFrame.MatchStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a durable subscription from the journal, and from the spill files whenever the history
- * floor has passed its cursor. The files have only matching messages and losses, and no views.
+ * floor has passed its cursor. The files have only matching messages and losses, and no views. So
+ * have the pages of another server, from which it reads what the start of the local copy skipped.
  */
 final class DurableReader implements Subscription, SpillBuffers.Reader {
   private final DurablePins pins;
@@ -67,6 +71,13 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   /** Set while the candidates may follow missing messages. It covers those that do not. */
   private @Nullable Frontier gap;
 
+  /** The page from another server that {@link #candidates} are from. */
+  private @Nullable MatchPage page;
+
+  /** The query of the last page, if the cursor is at its end. */
+  private long previousQueryId = Ids.NONE;
+
+  private boolean hasFetched;
   private @Nullable Trimmed trimmed;
   private @Nullable Batch polledBatch;
   private @Nullable Messages polledMessages;
@@ -130,9 +141,11 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
         if (event != null) {
           return event;
         }
+      } else if (page != null) {
+        finishPage(page);
       } else if (coveredDuplicates != null) {
         loadDuplicates(coveredDuplicates);
-      } else if (!openNextSource()) {
+      } else if (!openNextSource() && !skipAcknowledged() && !fetchMatches()) {
         boolean redirected = attachment.redirectClient(getCoveredCursor());
         if (redirected || !loadChunkBeforeGap()) {
           closed = true;
@@ -175,6 +188,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
   @Override
   public void evictBuffer() {
     nextOffset = candidates.element().offset();
+    page = null;
     candidates = new ArrayDeque<>(0);
   }
 
@@ -363,11 +377,7 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
         chunk.file::readDuplicates,
         duplicates -> {
           duplicatesChunkId = chunk.id + 1;
-          for (ChunkIndex.Duplicate duplicate : duplicates) {
-            if (covered.get(duplicate.stream()) >= duplicate.sequence()) {
-              coveredMarks.merge(duplicate.id().producer(), duplicate.id().sequence(), Math::max);
-            }
-          }
+          ChunkIndex.addCoveredMarks(duplicates, covered, coveredMarks);
           return 0;
         });
   }
@@ -378,22 +388,84 @@ final class DurableReader implements Subscription, SpillBuffers.Reader {
     loading = true;
     Consumer<Optional<T>> callback =
         result -> {
-          loading = false;
           unreadable = result.isEmpty() && store.isCurrent(chunk);
           Member member = closed ? null : pins.findFilteredCopy(name);
           if (member != null) {
             member.unreadableChunk = unreadable ? chunk : null;
           }
-          buffers.completeRead(
-              this, closed || result.isEmpty() ? 0 : resultHandler.applyAsLong(result.get()));
-          Runnable waiting = readCallback;
-          readCallback = null;
-          if (waiting != null) {
-            waiting.run();
-          }
-          pins.wakeReaders();
+          completeRead(closed || result.isEmpty() ? 0 : resultHandler.applyAsLong(result.get()));
         };
     buffers.requestRead(this, () -> files.submitTask(read, callback));
+  }
+
+  private void completeRead(long bufferedBytes) {
+    loading = false;
+    buffers.completeRead(this, bufferedBytes);
+    Runnable waiting = readCallback;
+    readCallback = null;
+    if (waiting != null) {
+      waiting.run();
+    }
+    pins.wakeReaders();
+  }
+
+  /** Returns whether it has started to fetch matches that the local copy has skipped. */
+  private boolean fetchMatches() {
+    if (unreadable || !attachment.canFetchMatches(cursor)) {
+      return false;
+    }
+    loading = true;
+    hasFetched = true;
+    gap = null;
+    long queryId = previousQueryId;
+    previousQueryId = Ids.NONE;
+    buffers.requestRead(
+        this,
+        () ->
+            attachment.fetchMatches(
+                cursor,
+                queryId,
+                fetched ->
+                    files.submitTask(
+                        () -> ChunkSlice.parseEntries(fetched.entries()),
+                        slice -> completeRead(closed ? 0 : acceptPage(fetched, slice)))));
+    return true;
+  }
+
+  /** Returns the bytes that it has buffered. */
+  private long acceptPage(MatchPage fetched, ChunkSlice slice) {
+    if (fetched.status() == MatchStatus.READ) {
+      page = fetched;
+      candidates = slice.candidates();
+    } else if (fetched.status() == MatchStatus.UNAVAILABLE && !skipAcknowledged()) {
+      closed = true;
+      attachment.onFetchFailed();
+    }
+    return slice.byteCount();
+  }
+
+  private void finishPage(MatchPage finished) {
+    page = null;
+    previousQueryId = finished.queryId();
+    advanceCursor(finished.cursor());
+    if (!attachment.canFetchMatches(cursor)) {
+      markCoveredDuplicates();
+    }
+  }
+
+  /**
+   * Once the client acknowledges what a start has skipped, the copies release what the clients of
+   * that start have acknowledged. Returns whether the cursor has moved past those messages.
+   */
+  private boolean skipAcknowledged() {
+    Frontier acknowledged = hasFetched ? attachment.findAcknowledgedCursor() : Frontier.EMPTY;
+    if (unreadable || streams.implies(cursor, acknowledged)) {
+      return false;
+    }
+    lastPosition = Frontier.EMPTY;
+    advanceCursor(acknowledged);
+    markCoveredDuplicates();
+    return true;
   }
 
   private void releaseBuffer() {

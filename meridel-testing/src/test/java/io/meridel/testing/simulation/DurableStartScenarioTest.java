@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.meridel.protocol.Subscription;
 import io.meridel.services.admin.AdminException;
 import io.meridel.services.admin.DurableSubscriptions;
-import io.meridel.testing.ExpectedFailure;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.client.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -314,14 +314,20 @@ class DurableStartScenarioTest {
     assertThat(late.moveTo(second).attach(AT_LATEST)).isNotNull();
   }
 
+  /** Each side has the other's hold only as a resend, which that side's start does not cover. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void gapBetweenTrimmedStartsIsReportedAndKeepsTheBacklog(boolean restarts) {
+    SentMessage cause = publishMatch(first);
     Runnable heal = splitSites();
     publishMatch(first);
     SentMessage hold = publishMatch(second);
+    SimulatedClient firstClient = publishResendableMatch(first, cause);
+    SimulatedClient secondClient = publishResendableMatch(second, cause);
     early.attach(AT_LATEST);
     late.attach(AT_LATEST);
+    resendMessage(firstClient, second);
+    resendMessage(secondClient, first);
     List<SentMessage> backlog = List.of(publishMatch(first), publishMatch(second));
     turnOverLogs(List.of(first, second));
     healSplit(heal);
@@ -332,6 +338,9 @@ class DurableStartScenarioTest {
     }
 
     for (DurableApp app : List.of(early, late)) {
+      app.read(app.attach(AT_LATEST), Integer.MAX_VALUE);
+      assertThat(app.trimmed).isTrue();
+      assertThat(app.received).isEmpty();
       assertThat(app.attach(AT_LATEST)).isNull();
       assertThat(app.error.getCode()).isEqualTo(ErrorCode.CURSOR_TRIMMED);
     }
@@ -349,7 +358,6 @@ class DurableStartScenarioTest {
 
   /** Each message precedes only the start of its own side. */
   @Test
-  @ExpectedFailure(bug = "backlogfix-1", message = "the messages after either start")
   void concurrentStartsMissNoMessageAfterBothLogsTurnedOver() {
     Runnable heal = splitSites();
     List<SentMessage> beforeStarts = List.of(publishMatch(first), publishMatch(second));
@@ -362,7 +370,126 @@ class DurableStartScenarioTest {
 
     assertThat(late.received)
         .as("the messages after either start")
-        .containsAll(listIds(beforeStarts));
+        .containsExactlyInAnyOrderElementsOf(listIds(beforeStarts));
+    assertThat(late.startedAfterGap).isFalse();
+    scenario.runFor(3 * SECOND);
+    early.readAndAcknowledge(Integer.MAX_VALUE);
+    assertThat(early.error).isNull();
+    assertThat(early.received).isEmpty();
+  }
+
+  /** The other copy has those messages in its spill files. */
+  @Test
+  void clientResumesInsideTheMessagesThatItsServerHasSkipped() {
+    Runnable heal = splitSites();
+    List<SentMessage> atFirst = publishMatches(first, 3);
+    List<SentMessage> atSecond = publishMatches(second, 30);
+    early.attach(AT_LATEST);
+    late.attach(AT_LATEST);
+    atFirst.addAll(publishMatches(first, 3));
+    atSecond.addAll(publishMatches(second, 3));
+    turnOverLogs(List.of(first, second));
+    healSplit(heal);
+    turnOverLogs(List.of(first));
+
+    Frontier cursor = late.read(late.attach(AT_LATEST), 7);
+    late.acknowledge(cursor);
+    heal = splitSites();
+    late.resume(cursor);
+    late.read(cursor, Integer.MAX_VALUE);
+    assertThat(late.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    healSplit(heal);
+    late.resume(cursor);
+    cursor = late.read(cursor, 25);
+    late.acknowledge(cursor);
+    late.resume(cursor);
+    late.read(cursor, Integer.MAX_VALUE);
+
+    assertThat(late.received)
+        .hasSize(atFirst.size() + atSecond.size())
+        .containsSubsequence(listIds(atFirst))
+        .containsSubsequence(listIds(atSecond));
+  }
+
+  /** The first acknowledgement of a skipped hold releases what the earlier client acknowledged. */
+  @Test
+  void concurrentStartsWithAcknowledgementsOnBothSidesMissNoUnacknowledgedMessage() {
+    Runnable heal = splitSites();
+    List<SentMessage> expected = new ArrayList<>();
+    for (DurableApp app : List.of(early, late)) {
+      SimulatedServer server = app.equals(early) ? first : second;
+      expected.add(publishMatch(server));
+      Frontier start = app.attach(AT_LATEST);
+      publishMatches(server, 30);
+      app.acknowledge(app.read(start, Integer.MAX_VALUE));
+      expected.add(publishMatch(server));
+    }
+    turnOverLogs(List.of(first, second));
+    healSplit(heal);
+    late.received.clear();
+
+    Subscription reader = late.openReader(late.attach(AT_LATEST));
+    while (!reader.isAtHead()) {
+      late.readEvents(reader, 1);
+      assertThat(late.error).isNull();
+      assertThat(late.trimmed).isFalse();
+      late.acknowledge(reader.getCursor());
+    }
+
+    assertThat(late.received).containsAll(listIds(expected)).doesNotHaveDuplicates();
+  }
+
+  /** The first side's copies fill their logs with what the second start has skipped. */
+  @Test
+  void skippedMessagesThatExceedTheOtherLogAreAGapAndStopNoMerge() {
+    simulation.getSettings().messageDecorator =
+        message -> message.randomizePadding(simulation.getRandom());
+    Runnable heal = splitSites();
+    publishMatch(first);
+    early.attach(AT_LATEST);
+    turnOverLogs(List.of(first));
+    publishMatches(second, 240);
+    late.attach(AT_LATEST);
+    SentMessage release = publishMatch(second);
+    healSplit(heal);
+    assertThat(first.getNode().hasDelivered(release.getToken())).isFalse();
+
+    late.read(late.attach(), Integer.MAX_VALUE);
+    assertThat(late.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    scenario.runFor(SECOND);
+    late.read(late.attach(), Integer.MAX_VALUE);
+    assertThat(late.trimmed).isTrue();
+    late.readAndAcknowledge(Integer.MAX_VALUE);
+
+    assertThat(late.startedAfterGap).isTrue();
+    scenario.waitForDelivery(release, List.of(first), 20 * SECOND);
+  }
+
+  private SimulatedClient publishResendableMatch(SimulatedServer server, SentMessage cause) {
+    SimulatedClient client = simulation.addClient(server);
+    client.observe(cause, Frontier.EMPTY);
+    scenario.publishAndWait(client);
+    scenario.runFor(SECOND);
+    return client;
+  }
+
+  private void resendMessage(SimulatedClient client, SimulatedServer server) {
+    client.moveTo(server);
+    client.restartWithoutToken(1);
+    scenario.runFor(SECOND);
+  }
+
+  private List<SentMessage> publishMatches(SimulatedServer server, int count) {
+    SimulatedClient client = simulation.addClient(server);
+    SentMessage cause = scenario.publishAndWait(simulation.addClient(server));
+    List<SentMessage> messages = new ArrayList<>();
+    while (messages.size() < count) {
+      client.observe(cause, Frontier.EMPTY);
+      messages.addAll(client.publish(1, 20_000));
+      scenario.runFor(SECOND / 40);
+    }
+    scenario.runFor(SECOND);
+    return messages;
   }
 
   private DurableApp createApp(SimulatedServer server) {

@@ -4,9 +4,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.meridel.protocol.NodeConfig;
-import io.meridel.wire.ServerInfo;
 import io.meridel.core.node.ProtocolNode;
+import io.meridel.protocol.NodeConfig;
 import io.meridel.protocol.NodeStatus;
 import io.meridel.protocol.Publisher;
 import io.meridel.protocol.Subscription;
@@ -19,6 +18,7 @@ import io.meridel.wire.Frontier;
 import io.meridel.wire.Ids;
 import io.meridel.wire.ProducerId;
 import io.meridel.wire.RefusalReason;
+import io.meridel.wire.ServerInfo;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.LostRange;
 import io.meridel.wire.peer.ReplicationFrame;

@@ -2,6 +2,7 @@ package io.meridel.wire.peer;
 
 import io.meridel.wire.ControlRecord;
 import io.meridel.wire.DurableRange;
+import io.meridel.wire.Frontier;
 import io.meridel.wire.Tag;
 import java.util.List;
 
@@ -54,4 +55,45 @@ public sealed interface SubscriptionFrame extends PeerFrame {
       List<ControlRecord.DurableLimit> limits,
       AttachedClient client)
       implements SubscriptionFrame {}
+
+  /**
+   * Asks for the next matches of {@code copy} that {@code limit} covers and {@code cursor} does
+   * not.
+   *
+   * @param previousQueryId the query whose whole answer the sender has read, or none
+   */
+  @Tag(60)
+  record MatchQuery(
+      long queryId,
+      long previousQueryId,
+      ControlRecord.DurableCopy copy,
+      Frontier cursor,
+      Frontier limit)
+      implements SubscriptionFrame {}
+
+  /**
+   * Answers a {@link MatchQuery}.
+   *
+   * @param entries encoded entries of a spill file, in causal order
+   * @param cursor the cursor after them, which the query's limit covers
+   */
+  @Tag(61)
+  record MatchPage(long queryId, MatchStatus status, List<byte[]> entries, Frontier cursor)
+      implements SubscriptionFrame {
+    public static MatchPage createFailure(long queryId, MatchStatus status) {
+      return new MatchPage(queryId, status, List.of(), Frontier.EMPTY);
+    }
+  }
+
+  /** The result of a {@link MatchQuery}. */
+  enum MatchStatus {
+    READ,
+    /** A later query may succeed. */
+    UNAVAILABLE,
+    /**
+     * The sender has a needed message only as a resend outside the limit, or its copy has filled
+     * the log before the limit was delivered.
+     */
+    INCOMPLETE
+  }
 }
