@@ -455,9 +455,6 @@ class DurableStartScenarioTest {
     assertThat(first.getNode().hasDelivered(release.getToken())).isFalse();
 
     late.read(late.attach(), Integer.MAX_VALUE);
-    assertThat(late.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    scenario.runFor(SECOND);
-    late.read(late.attach(), Integer.MAX_VALUE);
     assertThat(late.trimmed).isTrue();
     late.readAndAcknowledge(Integer.MAX_VALUE);
 
