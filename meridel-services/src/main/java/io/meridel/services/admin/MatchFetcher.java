@@ -96,13 +96,13 @@ final class MatchFetcher {
   }
 
   private void advanceFetch(Fetch fetch) {
-    if (!peers.links().getRoster().contains(fetch.server)
+    Peer peer = peers.links().require(fetch.server);
+    if (peer == null
         || !isReachable(fetch.server)
         || context.getAge(fetch.startedAtMicros) > Timing.SEARCH_TIMEOUT_MICROS) {
       onPage(MatchPage.createFailure(fetch.query.queryId(), MatchStatus.UNAVAILABLE));
       return;
     }
-    Peer peer = peers.links().require(fetch.server);
     if (peer.isLive() && !fetch.sent) {
       fetch.sent = true;
       peer.send(fetch.query);
@@ -111,7 +111,8 @@ final class MatchFetcher {
 
   /** A full server is outside the view. This opens its link for the client's next attempt. */
   private boolean isReachable(long server) {
-    return peers.isInView(server) || peers.links().require(server).isLive();
+    Peer peer = peers.links().require(server);
+    return peer != null && (peer.isLive() || peers.isInView(server));
   }
 
   /**
