@@ -69,6 +69,19 @@ With the hot site alone, one normal host paused too much to carry the load in ev
 [On 92 machines](range-fetch-on-machines.md#92-machines-one-rate-for-a-view) the merge took 2.2 times its limit, with a quarter of the cores idle. Grants no longer set the rate. The congestion did.
 That run also showed that a host which pauses refilled its bucket for only 60 ms of each pause. It now refills for up to 0.5 s. Simulated servers that pause for 80% of the time had delivered 1,900 messages in 3 s, at a minimum rate of 1,500 a second.
 
+## Changes from 160 machines
+
+The evidence is from the runs on [92 and 160 machines](range-fetch-on-machines.md#160-machines-the-targets-of-the-rate). Hosts differ too much between runs to give each change a gain of its own.
+
+| Observation | Change |
+|---|---|
+| A server that was alone raised its rate to 367 MB/s, and joined the view with 240. A view moves with its fastest bucket, so all delivered 365,000 messages in a second, and were congested for 6 s. | A server that joins a much larger view starts its rate again. One that is alone uses the target and the slow start of its cluster's size. |
+| The minimum rate swung between 6 and 91 MB/s within 3 s. It followed the congestion with a high gain, and a delay of a second. | It follows the mean over four feedback delays. |
+| Half of the targets gave 10 late servers where the targets gave 13 and 23, at 8% less rate. | Rejected (38c1543c). The hot site's merge then used 91% of twice its limit, two step responses of `MergeRateTest` failed, and no setting met the limit of latency everywhere. |
+| A view of 75 waited 60 s for a site of two. | It waits for its slowest eighth only until it has lost 3 s against twice the streams' growth. In `PacingScenarioTest`, the others then have the backlog within 7 s, and without the rule they have not. |
+
+Never waiting would be simpler. We kept the wait since a site whose link carries the merge at a useful rate then keeps its live latency, and stays in the view. The decision lasts until the merge ends, since a site that is far behind would otherwise stop the view.
+
 ## Tests that became weaker
 
 `MergeRateTest` replaces `GrantWindowTest`, with another model of the feedback. **The new controller missed three of its limits, and they were lowered.** No simulated scenario's limit was changed.
@@ -106,8 +119,7 @@ From the third second on, the limit is two to four times the rate. Neither the f
 
 ## Open
 
-- A view follows the congestion of its worst site but one. On 92 machines that averaged 78%, against 54% at the median server, and held the merge near its minimum rate. Admission throttles only at 275% in such a merge, so a higher target may end it within twice its limit, at more latency. That was not run.
-- A small site that stores backlog slowly still sets the grant of its view, through the faster of its servers. Nothing tells a starved host from a narrow link, for which a view must wait.
+- A view follows the congestion of its worst site, or of the second if it has over eight times that site's servers. That is mostly the noise of single hosts.
 - The minimum rate of 1.5 times the growth ignores the subscribers' lag. In the simulation it set the rate for most of the even split, and with it the latency.
 - The growth is known only 1 to 2 s after a heal, and the lead takes 20 s to reach 5 s.
 - A subscriber that takes bursts without lag raises the limit far above the mean rate, so a burst of the transfer is delivered as one.

@@ -158,6 +158,34 @@ Its bucket was refilled for only 60 ms of each pause. That [is fixed](one-rate-f
 **Question.** Which targets of lag and congestion end a merge within twice its limit at the lowest live latency? Hosts differ more between clusters than the settings do, so one long merge changes the setting every 20 s.
 The sites of four servers in the cluster of 92 are congested with no merge at all, so this one has 160 hosts: two sites of 24, one of 2, and the others of 10.
 
+Commit f66b1df3 has the four settings. The split lasted 100 s, and the hypervisor withheld 0.2 cores of the mean host. The far side **converged after 151 s, for a limit of 116 s.** The 156 finished subscribers had the same 45,749,973 messages, with no violation.
+
+| Setting, once the code was warm | Delivered, thousand msg/s | p99 at the far side's median server, ms | Its servers over 1 s, of 76 |
+|---|---|---|---|
+| The minimum rate alone, 1.5 times the growth | 186 to 211 | 328 to 657 | 5 to 7 |
+| Half of the targets | 234 to 281 | 569, 705 | 10, 10 |
+| The targets, with a minimum that follows the congestion slowly | 243 to 302 | 565, 836 | 13, 23 |
+| The targets, with a minimum that follows it at once, as before | 232 to 301 | 692, and 1,831 and 1,098 right after the minimum rate alone | 15, and all |
+
+No setting keeps every server under 1 s: with no merge at all, one to three were over it. **The first 30 s gained nothing on the backlog,** at any setting. The view waited for its grant up to 88% of that time, and the site of two for credit.
+
+## 160 machines: a slow site holds the view
+
+**Question.** Do the changes that the last run suggested end the slow start, and does the merge of the hot site with kills end within twice its limit?
+
+Commit 38c1543c had half of the targets, and let a blocking request exceed the window of a parent site. The hypervisor withheld 0.6 to 0.85 cores, and p99 was 1.04 s before any fault.
+
+| Merge | Limit | Three quarters had converged after | p99 at the median server, in each 10 s |
+|---|---|---|---|
+| After an even split of 40 s | 39 s | **Not within the 80 s before the next fault** | 0.5 to 6.8 s |
+| After the hot site was alone for 85 s, with 7 kills | 58 s | 106 s | 3.1 to 3.6 s around the kills, and then 0.6 to 1.6 s |
+
+For 60 s of the first merge the view delivered about 170,000 msg/s, at a congestion near 0, and waited for the site of two. One of its hosts had measured 99,000 msg/s, and owned half of the site's pieces.
+When that site stopped granting, the rate rose to 300,000 within 4 s. Waiting had not even protected it: most of its own publishers' messages were over 1 s late, and they were the view's p99 of 6 s.
+We had guessed that requests which wait at a parent site block it. No stall of that kind was logged in this run, so that guess is neither shown nor refuted. [A view now stops waiting](one-rate-for-a-view.md#changes-from-160-machines) for such a site.
+
+The 151 finished subscribers had the same 53,249,998 messages, with no violation. The other nine hosts had lost a fifth to a half of their processor time.
+
 ## Open
 
 1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.
