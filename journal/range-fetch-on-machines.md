@@ -158,7 +158,7 @@ Its bucket was refilled for only 60 ms of each pause. That [is fixed](one-rate-f
 **Question.** Which targets of lag and congestion end a merge within twice its limit at the lowest live latency? Hosts differ more between clusters than the settings do, so one long merge changes the setting every 20 s.
 The sites of four servers in the cluster of 92 are congested with no merge at all, so this one has 160 hosts: two sites of 24, one of 2, and the others of 10.
 
-Commit f66b1df3 has the four settings. The split lasted 100 s, and the hypervisor withheld 0.2 cores of the mean host. The far side **converged after 151 s, for a limit of 116 s.** The 156 finished subscribers had the same 45,749,973 messages, with no violation.
+Commit f66b1df3 has the four settings, and ran without a5492a60. The split lasted 100 s, and the hypervisor withheld 0.2 cores of the mean host. The far side **converged after 151 s, for a limit of 116 s.** The 156 finished subscribers had the same 45,749,973 messages, with no violation.
 
 | Setting, once the code was warm | Delivered, thousand msg/s | p99 at the far side's median server, ms | Its servers over 1 s, of 76 |
 |---|---|---|---|
@@ -173,7 +173,7 @@ No setting keeps every server under 1 s: with no merge at all, one to three were
 
 **Question.** Do the changes that the last run suggested end the slow start, and does the merge of the hot site with kills end within twice its limit?
 
-Commit 38c1543c had half of the targets, and let a blocking request exceed the window of a parent site. The hypervisor withheld 0.6 to 0.85 cores, and p99 was 1.04 s before any fault.
+Commit 38c1543c, without the change of custody in a5492a60, had half of the targets, and let a blocking request exceed the window of a parent site. The hypervisor withheld 0.6 to 0.85 cores, and p99 was 1.04 s before any fault.
 
 | Merge | Limit | Three quarters had converged after | p99 at the median server, in each 10 s |
 |---|---|---|---|
