@@ -62,10 +62,34 @@ and the load of 150,000 to 263,000 msg/s then exceeded what it could deliver. It
 On a healthy host the fetch is not the limit. Simulated, a server that lacked 200 MB, most of it released, had it after 1.3 s, and after 3.8 s with hosts of 30 MB/s. `CatchUpScenarioTest` returns one under live traffic:
 it takes 3.4 to 3.8 s in three seeds, where one host would send the bytes in 2.7 s. Live p99 at the worst other server is 119 to 150 ms, against 40 to 47 before its return. So nothing was changed for it.
 
+## Small sites, on 160 machines
+
+In a run of 160 hosts at 150,000 msg/s, the servers logged about 860 waits of 1 to 10 s for a range. Three quarters were for four batches that a cut had just made unreachable, so the large sites rarely stalled in a merge.
+The site of two did. We first thought that its healthy server delegated to an ejected one. The samples show the reverse: **the healthy server was the ejected one,** and so got all of its backlog through the slow host, for up to 2.8 s a request.
+A request is late only relative to one on another path, and it had no other. It kept lagging, stayed ejected, and waited 35 to 60% of the time for a range.
+
+| Change | Effect |
+|---|---|
+| If the only holder in the site takes over 300 ms, and one of the two servers owns no pieces, a request goes to a remote holder that is expected to answer sooner | The table below |
+| Sites of up to two servers come last in the tree | The slow host had been a parent of large sites. In a cluster of mostly small sites the larger ones now carry the tree: in `smallSitesAreLeaves` a server sends 2.8 copies. |
+| An ejected server is no parent, since the view does not wait for its fetch | Not measured alone |
+
+Simulated, a server of a site of two returns after 10 s at 1 MB/s, and its peer is slow. The cells are the seconds until it has caught up, for one seed.
+
+| The peer has | Before | Bypass only while the remote window is open | Bypass |
+|---|---|---|---|
+| A disk that takes 100 to 400 ms | Over 40 | Over 40 | 2.5 |
+| A 25th of the processor time | 11.6 | 3.5 | 2.2 |
+| A site network of 1.5 MB/s | 19.8 | 8.5 | 7.7 |
+| That, and a wide area of 2 MB/s | 19.7 | 14.7 | 17.9 |
+
+The middle version still gave the slow peer some requests, and delivery waited for each. The bypassed bytes cross the wide area a second time.
+
 ## Open
 
-- No run on machines has the tree.
-- The tree ignores the sizes of sites. A site of one server sends two whole copies of a stream in which it is a parent. In a site of two, one server can own nearly all pieces, and then sends three, as in the third row.
+- Where all sites are small, a site of one server sends two whole copies of a stream in which it is a parent. In a site of two, one server can own nearly all pieces, and then sends three, as in the third row.
+- An ejected server of a site of two still waits for the ranges that its peer has not fetched yet.
+- After a split that is longer than the logs, the first 2 to 3 s of a merge go to holders that have released the range.
 - When a parent or a holder stalls, the servers that wait blame the piece's owner, and suspend it for nothing.
 - A server that fetches alone gets a site's released ranges through the few servers to which it has links. site1-13 forwarded up to 55 MB/s. Links to the custodians would spread that, at the cost of up to 300 links for a server that is already slow.
 - Every server still asks the stream's site for holders, although only the roots use the answers.

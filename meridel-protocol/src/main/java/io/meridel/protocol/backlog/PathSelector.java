@@ -50,6 +50,9 @@ final class PathSelector {
       boolean preferred,
       double delayMicros) {}
 
+  /** A site peer whose answers take longer than this is overloaded. */
+  private static final long MAX_SITE_PEER_DELAY_MICROS = 300 * Context.MILLISECOND;
+
   private static final Comparator<Candidate> PREFERENCE =
       Comparator.comparing(Candidate::penalized)
           .thenComparingInt(Candidate::remoteHopCount)
@@ -97,6 +100,13 @@ final class PathSelector {
    */
   @Nullable Choice selectForSelf(StreamState stream, List<Holder> holders, @Nullable Peer owner) {
     Holder holder = selectHolder(stream, holders, path -> isOpen(findWindow(stream, path)));
+    Holder bypass =
+        holder != null && (owner == null || owner.equals(holder.path().peer()))
+            ? selectBypass(stream, holders, holder.path())
+            : null;
+    if (bypass != null) {
+      return createChoice(bypass, findWindow(stream, bypass.path()));
+    }
     if (holder != null && holder.path().isRemote() && !isOpen(findWindow(stream, holder.path()))) {
       Holder detour = selectDetour(stream, holders);
       holder = detour == null ? holder : detour;
@@ -209,6 +219,35 @@ final class PathSelector {
         findSite(holder.path()),
         window,
         holder.parentSite() ? Role.PARENT_SITE : Role.HOLDER);
+  }
+
+  /**
+   * Returns a holder of another site that answers sooner than {@code nearest}, if that is the only
+   * one in this site and is overloaded. Unless both servers own pieces, all requests would take
+   * that one path, and none would be late relative to another.
+   */
+  private @Nullable Holder selectBypass(
+      StreamState stream, List<Holder> holders, HolderPath nearest) {
+    List<Long> serving = links.getServingSiteMembers();
+    if (nearest.isRemote()
+        || (serving.contains(context.getSelfId()) && serving.contains(nearest.peer().getId()))) {
+      return null;
+    }
+    double delayMicros = getStatistics(nearest).estimateDelayMicros();
+    if (delayMicros < MAX_SITE_PEER_DELAY_MICROS + 2 * context.getLoad().getRecentQueueDelayMicros()
+        || holders.stream().filter(holder -> !holder.path().isRemote()).count() > 1) {
+      return null;
+    }
+    Holder remote =
+        selectHolder(
+            stream,
+            holders.stream().filter(holder -> !holder.path().peer().isLocal()).toList(),
+            path -> isOpen(findWindow(stream, path)));
+    return remote != null
+            && !isPenalized(remote.path())
+            && getStatistics(remote.path()).estimateDelayMicros() < delayMicros
+        ? remote
+        : null;
   }
 
   /** Returns a holder behind a detour whose window is open, or null. */

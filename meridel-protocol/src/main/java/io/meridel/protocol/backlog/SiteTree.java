@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
  * time. Each server that has it supplies one site. Every other site asks its <b>parent site</b> in
  * a tree for each stream, which answers once it has fetched the range for itself.
  *
- * <p>The order of two sites depends only on the stream, and a parent precedes its children. So
- * requests form no cycle, whatever the views are. See journal/site-trees.md.
+ * <p>The order of two sites depends only on the stream and the roster, and a parent precedes its
+ * children. So requests form no cycle, whatever the views are. See journal/site-trees.md.
  */
 final class SiteTree {
   private static final int FANOUT = 2;
@@ -70,7 +70,7 @@ final class SiteTree {
     for (int index = order.indexOf(context.getSelf().site()); index >= directCount; ) {
       index = index / FANOUT - 1;
       Peer link = links.findSiteLink(order.get(index));
-      if (link != null && link.isResponsive() && view.contains(link.getId()) && usable.test(link)) {
+      if (link != null && isPacingView(link) && usable.test(link)) {
         localHolders.add(new Holder(HolderPath.createDirect(link), Long.MAX_VALUE, true));
         return localHolders;
       }
@@ -78,13 +78,22 @@ final class SiteTree {
     return holders;
   }
 
+  /** The view does not wait for an ejected server, whose fetch can therefore trail it. */
+  private boolean isPacingView(Peer link) {
+    return link.isResponsive() && view.contains(link.getId()) && !link.getState().ejected();
+  }
+
   private int countServers(Set<String> sites) {
     return sites.stream().mapToInt(site -> links.getRoster().getSiteMembers(site).size()).sum();
   }
 
+  /** Small sites come last, since one of their servers would send all of a parent's copies. */
   private List<String> sortSites(StreamState stream) {
     return viewSites.stream()
-        .sorted(Comparator.comparingLong(site -> Ids.mix(stream.getId(), Ids.hashName(site))))
+        .sorted(
+            Comparator.comparing(
+                    (String site) -> links.getRoster().getSiteMembers(site).size() <= FANOUT)
+                .thenComparingLong(site -> Ids.mix(stream.getId(), Ids.hashName(site))))
         .toList();
   }
 

@@ -96,6 +96,29 @@ class CatchUpScenarioTest {
     scenario.finish();
   }
 
+  @Test
+  void returningServerBypassesItsOnlySitePeerIfThatIsOverloaded() {
+    Settings settings = new Settings(List.of(3, 2)).limitBudget(64 << 20);
+    settings.hostBytesPerSecond = 10_000_000;
+    settings.spaceCheckIntervalMicros = SECOND;
+    Scenario scenario = new Scenario(settings, server -> server.getSiteIndex() == 0);
+    SimulatedServer returning = scenario.getServer("site2-2");
+    returning.kill();
+    SimulatedClient client = scenario.startTraffic(scenario.getServer("site1-1"), 50, 5, 4000);
+    scenario.runFor(10 * SECOND);
+    Runnable restoreDisk = scenario.getServer("site2-1").slowDisk(400 * MILLISECOND);
+
+    returning.start();
+
+    // The site peer reads under a tenth of the 1 MB/s by which the backlog grows.
+    scenario.simulation.waitUntil(
+        "it lacks under a second of traffic",
+        8 * SECOND,
+        () -> returning.getStatus().deliveredCount() > client.getMessages().size() - 250);
+    restoreDisk.run();
+    scenario.finish();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void serversWithoutReadySitePeerCatchUpWithOtherSites(int restartedCount) {

@@ -28,7 +28,7 @@ class SiteTreeScenarioTest {
   @Test
   @Tag("long")
   void noServerSendsMuchMoreThanTwoCopiesToThirteenSites() {
-    Merge merge = new Merge(13);
+    Merge merge = new Merge(Collections.nCopies(13, 1));
 
     assertThat(merge.measureMicros(merge.receivers)).isLessThan(START_MICROS + 5 * COPY_MICROS / 2);
 
@@ -44,7 +44,7 @@ class SiteTreeScenarioTest {
   @Test
   @Tag("long")
   void childrenOfAFailedSiteAskItsParent() {
-    Merge merge = new Merge(7);
+    Merge merge = new Merge(Collections.nCopies(7, 1));
     merge.scenario.runFor(START_MICROS);
     SimulatedServer parent =
         Collections.max(merge.receivers, Comparator.comparingDouble(merge::countSentCopies));
@@ -59,7 +59,21 @@ class SiteTreeScenarioTest {
     merge.scenario.finish();
   }
 
-  /** A heal between site 1 and sites of one server each. */
+  @Test
+  @Tag("long")
+  void smallSitesAreLeaves() {
+    Merge merge = new Merge(List.of(1, 3, 1, 1, 3, 1));
+
+    merge.measureMicros(merge.receivers);
+
+    assertThat(merge.receivers)
+        .filteredOn(server -> merge.simulation.getSite(server.getSiteIndex() + 1).size() == 1)
+        .map(merge::countSentCopies)
+        .allMatch(copyCount -> copyCount < 0.1);
+    merge.scenario.finish();
+  }
+
+  /** A heal between site 1 and the other sites. */
   private static final class Merge {
     final Scenario scenario;
     final Simulation simulation;
@@ -67,9 +81,9 @@ class SiteTreeScenarioTest {
     private final SentMessage lastMessage;
     private final long healedMicros;
 
-    Merge(int receiverCount) {
-      List<Integer> siteSizes = new ArrayList<>(Collections.nCopies(1 + receiverCount, 1));
-      siteSizes.set(0, 6);
+    Merge(List<Integer> receivingSiteSizes) {
+      List<Integer> siteSizes = new ArrayList<>(receivingSiteSizes);
+      siteSizes.addFirst(6);
       Settings settings = new Settings(siteSizes).limitBudget(7 << 20);
       settings.minRoundTripMicros = 20 * MILLISECOND;
       settings.maxRoundTripMicros = 80 * MILLISECOND;
