@@ -125,9 +125,9 @@ record SubscriptionChecker(History history, Topology topology, Report report) {
               server, closed.time() - LivenessChecker.TIMEOUT_MILLIS, Math.max(0, closed.time()));
       case Closed.SESSION_LOST, Closed.CURSOR_TRIMMED ->
           switch (opened.kind()) {
-            case DURABLE, DETACHED ->
+            case DURABLE, DETACHED, CONSUMER_GROUP ->
                 trimmingRule.isPermittedForDurable(subscription, closed.time());
-            case FAILOVER, ROAMING, MQTT5, MOVING_SESSION ->
+            case FAILOVER, ROAMING, MQTT5, HTTP, MOVING_SESSION ->
                 trimmingRule.isPermittedAtAnyServer(subscription, closed.time());
             case REPLAY -> history.hasTrimmed(server);
             case PINNED, VIEWS, MQTT3 -> trimmingRule.isPermitted(subscription, closed.time());

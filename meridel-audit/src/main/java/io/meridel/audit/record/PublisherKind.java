@@ -16,6 +16,10 @@ public enum PublisherKind {
   MQTT5,
   /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */
   MOVING_SESSION,
+  /**
+   * An HTTP client that numbers its messages, and sends or resends each burst at a random server.
+   */
+  HTTP,
   /** New producers that each send once, after a token from a server outside the view. */
   CROWD,
   /** Sends large messages during the periods of overload only. */

@@ -16,6 +16,10 @@ public enum SubscriberKind {
   DURABLE(0b0010),
   /** The same as {@link #ROAMING} over MQTT 5. */
   MQTT5(0b0100),
+  /** The same over HTTP. */
+  HTTP(0b0010),
+  /** The commits of a consumer group's members, which change servers every few seconds. */
+  CONSUMER_GROUP(0b0100),
   /** A persistent MQTT 3.1.1 session at QoS 2, at its own server. */
   MQTT3(0b1000),
   /** A persistent MQTT 3.1.1 session at QoS 2 that moves to a random server every few seconds. */

@@ -41,8 +41,14 @@ final class BufferingListener implements SubscriptionListener {
 
   @Override
   public void onError(MeridelException failure) {
-    error =
-        failure.getCode() == ErrorCode.CURSOR_TRIMMED ? Closed.CURSOR_TRIMMED : failure.toString();
+    error = formatReason(failure);
+  }
+
+  /** Returns the reason that a {@link Closed} event gives for {@code failure}. */
+  static String formatReason(MeridelException failure) {
+    return failure.getCode() == ErrorCode.CURSOR_TRIMMED
+        ? Closed.CURSOR_TRIMMED
+        : failure.toString();
   }
 
   /** Handles a failure to connect or to subscribe, of which only a trimmed cursor is final. */

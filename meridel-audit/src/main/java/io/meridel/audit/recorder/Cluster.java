@@ -13,15 +13,17 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import io.meridel.audit.record.ServerName;
 import io.meridel.client.ClientOptions;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -33,9 +35,11 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -46,19 +50,23 @@ final class Cluster {
   /** Longer than the 5 s after which a server refuses a session that it cannot resume. */
   static final int CONNACK_TIMEOUT_MILLIS = 7000;
 
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
           .build();
 
   private record Server(ServerName name, String client, String mqtt, String http) {}
 
+  /** HTTPS connections are reused only with the same {@code socketFactory}. */
   private record Credentials(
-      String user, String password, TrustManagerFactory trust, SSLContext sslContext) {}
+      String user,
+      String password,
+      TrustManagerFactory trust,
+      SSLContext sslContext,
+      SSLSocketFactory socketFactory) {}
 
   private final List<Server> servers = new ArrayList<>();
   private final @Nullable Credentials credentials;
-  private final HttpClient httpClient;
 
   Cluster(Path clusterFile, @Nullable Path credentialsFile)
       throws IOException, GeneralSecurityException {
@@ -77,11 +85,6 @@ final class Cluster {
       throw new IllegalArgumentException(clusterFile + " has no sites[].servers[]");
     }
     credentials = credentialsFile == null ? null : readCredentials(credentialsFile);
-    httpClient =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(credentials == null ? SSLContext.getDefault() : credentials.sslContext())
-            .build();
   }
 
   private static String requireText(JsonNode object, String key, Path file) {
@@ -106,7 +109,11 @@ final class Cluster {
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
     return new Credentials(
-        requireText(json, "user", file), requireText(json, "password", file), trust, context);
+        requireText(json, "user", file),
+        requireText(json, "password", file),
+        trust,
+        context,
+        context.getSocketFactory());
   }
 
   List<ServerName> getServerNames() {
@@ -167,10 +174,7 @@ final class Cluster {
 
   Socket openMqttSocket(int server) throws IOException {
     URI address = getMqttAddress(server);
-    Socket socket =
-        credentials == null
-            ? new Socket()
-            : credentials.sslContext().getSocketFactory().createSocket();
+    Socket socket = credentials == null ? new Socket() : credentials.socketFactory().createSocket();
     if (socket instanceof SSLSocket sslSocket) {
       SSLParameters parameters = sslSocket.getSSLParameters();
       parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -212,25 +216,58 @@ final class Cluster {
         .applyTransportConfig();
   }
 
-  JsonNode fetchStatus(int server) throws IOException, InterruptedException {
-    URI uri =
-        URI.create(
-            (credentials == null ? "http://" : "https://")
-                + servers.get(server).http()
-                + "/status");
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(TIMEOUT_SECONDS));
+  JsonNode fetchStatus(int server) throws IOException {
+    return readJson(openHttpConnection(server, "/status"));
+  }
+
+  JsonNode postJson(int server, String path, Object body) throws IOException {
+    HttpURLConnection connection = openHttpConnection(server, path);
+    byte[] bytes = MAPPER.writeValueAsBytes(body);
+    connection.setDoOutput(true);
+    connection.setRequestProperty("Content-Type", "application/json");
+    // Without a fixed length, the JDK repeats a POST whose connection fails.
+    connection.setFixedLengthStreamingMode(bytes.length);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(bytes);
+    }
+    return readJson(connection);
+  }
+
+  /** An empty {@code lastEventId} starts at the earliest message. */
+  BufferedReader openEventStream(int server, String path, String lastEventId) throws IOException {
+    HttpURLConnection connection = openHttpConnection(server, path);
+    if (!lastEventId.isEmpty()) {
+      connection.setRequestProperty("Last-Event-ID", lastEventId);
+    }
+    return new BufferedReader(
+        new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8));
+  }
+
+  /** A publish that has not stored all its messages has its outcomes with status 409. */
+  private static JsonNode readJson(HttpURLConnection connection) throws IOException {
+    try (InputStream input =
+        connection.getResponseCode() == HttpURLConnection.HTTP_CONFLICT
+            ? connection.getErrorStream()
+            : connection.getInputStream()) {
+      return MAPPER.readTree(input);
+    }
+  }
+
+  /** Unlike {@code HttpClient}, this has a timeout for each read, which ends a silent stream. */
+  private HttpURLConnection openHttpConnection(int server, String path) throws IOException {
+    String scheme = credentials == null ? "http://" : "https://";
+    HttpURLConnection connection =
+        (HttpURLConnection)
+            URI.create(scheme + servers.get(server).http() + path).toURL().openConnection();
+    connection.setConnectTimeout(TIMEOUT_SECONDS * 1000);
+    connection.setReadTimeout(TIMEOUT_SECONDS * 1000);
     if (credentials != null) {
+      ((HttpsURLConnection) connection).setSSLSocketFactory(credentials.socketFactory());
       String pair = credentials.user() + ":" + credentials.password();
-      request.header(
+      connection.setRequestProperty(
           "Authorization",
           "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(StandardCharsets.UTF_8)));
     }
-    HttpResponse<String> response =
-        httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    if (response.statusCode() != 200) {
-      throw new IOException(uri + " returned status " + response.statusCode());
-    }
-    return MAPPER.readTree(response.body());
+    return connection;
   }
 }

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "record",
     sortOptions = false,
     description =
-        "Publish and subscribe natively and over MQTT, and write one record for each server. Every server needs exactly one recorder.")
+        "Publish and subscribe natively, over MQTT and over HTTP, and write one record for each server. Every server needs exactly one recorder.")
 public final class RecordCommand implements Callable<Integer> {
   private static final Duration MAX_DURATION = Duration.ofDays(7);
 

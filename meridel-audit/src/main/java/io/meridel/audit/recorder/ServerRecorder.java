@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs all clients of one server through the phases of a run: load, convergence and replay. */
@@ -75,6 +76,7 @@ final class ServerRecorder {
               new RoamingPublisher(recording, pinned),
               new Mqtt5Publisher(recording, pinned),
               new MovingSessionPublisher(recording),
+              new HttpPublisher(recording, pinned),
               new CrowdPublisher(recording, sampler, load.heldProducerCount),
               new FloodPublisher(recording, load));
       StateReader stateReader = new StateReader(recording);
@@ -112,7 +114,11 @@ final class ServerRecorder {
       recording.writeEvent(new Finished(recording.server));
       Future<?> deletion =
           CompletableFuture.allOf(
-              Stream.of(SubscriberKind.DURABLE, SubscriberKind.DETACHED, QuietSubscriber.IDLE_NAME)
+              Stream.of(
+                      SubscriberKind.DURABLE,
+                      SubscriberKind.DETACHED,
+                      SubscriberKind.CONSUMER_GROUP,
+                      QuietSubscriber.IDLE_NAME)
                   .map(recording::createName)
                   .map(publishingClient::deleteDurableSubscription)
                   .toArray(CompletableFuture<?>[]::new));
@@ -150,6 +156,12 @@ final class ServerRecorder {
     subscriberTasks.add(
         startTask(
             new Mqtt5Subscriber(recording, createLog(SubscriberKind.MQTT5))::runReconnectLoop));
+    subscriberTasks.add(
+        startTask(new HttpSubscriber(recording, createLog(SubscriberKind.HTTP))::runReconnectLoop));
+    ConsumerGroupSubscriber group =
+        new ConsumerGroupSubscriber(recording, createLog(SubscriberKind.CONSUMER_GROUP));
+    IntStream.range(0, ConsumerGroupSubscriber.MEMBER_COUNT)
+        .forEach(index -> subscriberTasks.add(startTask(() -> group.runMember(index))));
     DeliveryLog sessionLog = createLog(SubscriberKind.MQTT3);
     subscriberTasks.add(startTask(() -> Mqtt3Subscriber.runSessions(recording, sessionLog)));
     subscriberTasks.add(

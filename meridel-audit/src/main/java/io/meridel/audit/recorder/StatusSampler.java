@@ -51,7 +51,7 @@ final class StatusSampler {
     }
   }
 
-  private void recordStatus(GroupMembership group) throws IOException, InterruptedException {
+  private void recordStatus(GroupMembership group) throws IOException {
     int requestTime = recording.getTime();
     JsonNode json = recording.cluster.fetchStatus(recording.server);
     Status status =
