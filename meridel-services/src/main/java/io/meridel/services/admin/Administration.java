@@ -133,7 +133,7 @@ public final class Administration implements ReplicatedStateMachine {
               + Ids.format(id)
               + " has ended or its server restarted; check the status and repeat the command");
     }
-    Operation.Progress progress = lease.operation().getProgress();
+    Operation.Progress progress = lease.operation().pollProgress();
     if (progress.state() == Operation.State.RUNNING) {
       leasesById.put(id, new Lease(lease.operation(), context.getNow()));
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the cluster to the highest feature level that any server has announced. It changes nothing
- * until all have announced that level. From its prepare record on, the servers complete it without
+ * until all have announced that level and the command still polls. From its prepare record on, the servers complete it without
  * this operation.
  */
 final class LevelFinalization extends Operation {
@@ -57,7 +57,7 @@ final class LevelFinalization extends Operation {
           describeMissingAnswers(
               status.servers().stream().filter(server -> server.minimumLevel() < level).toList(),
               level));
-    } else {
+    } else if (isPolled()) {
       prepareLevel(
           status.servers().stream().filter(server -> getSupportedLevel(server) < level).toList(),
           level);

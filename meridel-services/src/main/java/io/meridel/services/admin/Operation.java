@@ -30,6 +30,7 @@ public abstract class Operation {
   private final Publishing publisher;
   private Progress progress = new Progress(State.RUNNING, "starting");
   private boolean publishing;
+  private boolean polled = true;
 
   Operation(Context context, Roster roster, Links links, Publishing publisher) {
     this.context = context;
@@ -39,8 +40,14 @@ public abstract class Operation {
     this.startedAt = context.getNow();
   }
 
-  public final Progress getProgress() {
+  final Progress pollProgress() {
+    polled = true;
     return progress;
+  }
+
+  /** Returns whether the command has polled since the previous step, and so is not interrupted. */
+  final boolean isPolled() {
+    return polled;
   }
 
   /** Takes the next step, or throws an {@link AdminException} to refuse. */
@@ -56,6 +63,7 @@ public abstract class Operation {
       } catch (AdminException refusal) {
         progress = new Progress(State.REFUSED, refusal.getMessage());
       }
+      polled = false;
     }
   }
 

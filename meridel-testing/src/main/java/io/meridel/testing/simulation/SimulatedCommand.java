@@ -82,6 +82,11 @@ public final class SimulatedCommand {
     return start(simulation, at, administration -> administration.startLossDeclaration(request));
   }
 
+  /** Stops polling, as the command does when its process ends. */
+  public void interrupt() {
+    refuse("interrupted");
+  }
+
   public String getMessage() {
     return progress.message();
   }

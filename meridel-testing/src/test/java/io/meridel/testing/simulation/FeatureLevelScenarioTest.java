@@ -125,6 +125,25 @@ class FeatureLevelScenarioTest {
   }
 
   @Test
+  void finalizationThatIsInterruptedBeforeTheLastUpgradeChangesNothing() {
+    startCluster(Settings.createUniform(2, 2), OLD);
+    installRelease(simulation.getServersExcept(List.of(last)), NEW);
+    last.losePower();
+    SimulatedCommand command = SimulatedCommand.finalizeUpgrade(simulation, first);
+    scenario.runFor(2 * SECOND);
+    assertThat(command.getMessage()).endsWith("nothing has changed yet");
+
+    command.interrupt();
+    last.installRelease(NEW);
+    last.start();
+    scenario.runFor(15 * SECOND);
+
+    assertLevel(simulation.getServers(), 1);
+    installRelease(simulation.getServers(), OLD);
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
   void retirementCompletesTheFinalizationAndTheOldServerStopsWhenItReturns() {
     startCluster(Settings.createUniform(2, 3), OLD);
     scenario.runFor(SECOND);
