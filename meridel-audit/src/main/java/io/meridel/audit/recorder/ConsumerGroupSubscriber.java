@@ -81,6 +81,11 @@ final class ConsumerGroupSubscriber {
     }
 
     @Override
+    public void onGap(Token cursor) {
+      log.addGap();
+    }
+
+    @Override
     public void onError(MeridelException error) {
       synchronized (log) {
         if (!failed) {

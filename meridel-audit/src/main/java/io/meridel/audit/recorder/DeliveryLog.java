@@ -1,6 +1,7 @@
 package io.meridel.audit.recorder;
 
 import io.meridel.audit.record.Event.Anomaly;
+import io.meridel.audit.record.Event.Closed;
 import io.meridel.audit.record.Event.Context;
 import io.meridel.audit.record.Event.Opened;
 import io.meridel.audit.record.Event.Subscribed;
@@ -48,6 +49,16 @@ final class DeliveryLog {
   synchronized void restartSubscription(String reason) {
     encoder.endSubscription(recording.getTime(), reason);
     encoder = openSubscription();
+  }
+
+  /**
+   * Records that a start at the earliest message omits trimmed ones. Only the first subscription
+   * must be complete, and a gap before the load omits no message of the run.
+   */
+  synchronized void addGap() {
+    if (subscriptionCount == 1 && kind != SubscriberKind.REPLAY && recording.getTime() > 0) {
+      restartSubscription(Closed.CURSOR_TRIMMED);
+    }
   }
 
   synchronized DeliveryEncoder getEncoder() {

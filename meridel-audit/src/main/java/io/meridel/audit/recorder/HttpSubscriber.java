@@ -65,6 +65,8 @@ final class HttpSubscriber {
               ? event.path("payload").asText().getBytes(StandardCharsets.UTF_8)
               : event.path("payloadBase64").binaryValue();
       log.addMessage(event.path("subject").asText(), payload, "");
+    } else if (type.equals("gap")) {
+      log.addGap();
     } else if (type.equals("lost")) {
       log.addAnomaly(event.toString());
     } else if (event.path("reason").asText().equals(Closed.CURSOR_TRIMMED)) {

@@ -175,6 +175,13 @@ final class NativeSubscriber {
     }
 
     @Override
+    public synchronized void onGap(Token cursor) {
+      if (!detached) {
+        log.addGap();
+      }
+    }
+
+    @Override
     public synchronized void onError(MeridelException error) {
       if (!detached) {
         restartSubscription(error);

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the cluster to the highest feature level that any server has announced. It changes nothing
- * until all have announced that level and the command still polls. From its prepare record on, the servers complete it without
- * this operation.
+ * until all have announced that level and the command still polls. From its prepare record on, the
+ * servers complete it without this operation.
  */
 final class LevelFinalization extends Operation {
   /** How long the announcement of a server that has just been upgraded may take. */
