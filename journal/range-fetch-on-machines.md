@@ -186,6 +186,10 @@ We had guessed that requests which wait at a parent site block it. No stall of t
 
 The 151 finished subscribers had the same 53,249,998 messages, with no violation. The other nine hosts had lost a fifth to a half of their processor time.
 
+## 160 machines: the slow start
+
+**Question.** Does the even split's merge end within twice its limit once the view skips a slow site, and do fewer reports of syncs and longer cycles hold on real hosts? A failure here costs a fifth of one at full size.
+
 ## Open
 
 1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.
