@@ -190,6 +190,16 @@ The 151 finished subscribers had the same 53,249,998 messages, with no violation
 
 **Question.** Does the even split's merge end within twice its limit once the view skips a slow site, and do fewer reports of syncs and longer cycles hold on real hosts? A failure here costs a fifth of one at full size.
 
+It does. The hypervisor withheld 0.3 cores, and the median host measured 294,000 msg/s. **All 160 servers converged within 43 s, for a limit of 30 s,** at the full load. The far side delivered more than the load from the fifth second on, and waited 8% of the time for a grant.
+The site of two kept up, so this run does not show which change ended the slow start. Its servers now [bypass a slow peer, and supply no other site](site-trees.md).
+
+Live p99 at the median server was 0.56 to 1.02 s in each 10 s of the merge, but **64 of the 155 hosts that had measured the load exceeded 1 s** in some 10 s. Most were on the hot side, whose smaller backlog ran at the target congestion.
+That target had grown with the cluster, by the relay delay of admission. It now stops growing at 128 servers.
+
+## 320 machines: the last run
+
+**Question.** Does that hold at full size, also for the hot site with kills? Do flapping and an overload keep the view and the latency, when they start without a backlog?
+
 ## Open
 
 1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.

@@ -33,6 +33,9 @@ public final class AdmissionControl {
   /** What each doubling of the servers above {@link #SMALL_CLUSTER_SIZE} adds to the target. */
   private static final long RELAY_DELAY_MICROS = 45 * MILLISECOND;
 
+  /** A merge keeps live traffic at its target, and the promised latency does not grow with size. */
+  private static final long MAX_MERGE_RELAY_DELAY_MICROS = 3 * RELAY_DELAY_MICROS;
+
   private static final int SMALL_CLUSTER_SIZE = 16;
 
   /** What all servers together admit before they have any measurement. */
@@ -134,10 +137,13 @@ public final class AdmissionControl {
     long rawDelayMicros =
         acknowledging ? computeDelayMicros(sequencingMicros, fixedDelayMicros) : 0;
     double scaledDelayMicros = rawDelayMicros / computeToleranceFactor();
+    double mergeDelayMicros =
+        scaledDelayMicros
+            + (double) Math.max(0, computeRelayDelayMicros() - MAX_MERGE_RELAY_DELAY_MICROS);
     context
         .getLoad()
         .setCongestionRatio(
-            areSitePeersFull() ? 0 : scaledDelayMicros / RateController.TARGET_DELAY_MICROS);
+            areSitePeersFull() ? 0 : mergeDelayMicros / RateController.TARGET_DELAY_MICROS);
     if (context.getLoad().isMerging() && !rates.hasExcessLoad()) {
       long relayDelayMicros = computeRelayDelayMicros();
       scaledDelayMicros =
