@@ -32,8 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * The rolling upgrade of docs/upgrades.md under checked load, from feature level 1 to 2. The old
  * build is the jars in the directory {@code meridel.old-jars}, which {@code bin/fault-runs upgrade}
- * sets. Without it, the old build is these classes with the build properties of level 1. Only that
- * timed run drains the servers.
+ * sets. Without it, the old build is these classes with the build properties of level 1.
  */
 class RollingUpgradeTest {
   private static final int SERVERS_PER_SITE =
@@ -111,10 +110,7 @@ class RollingUpgradeTest {
     endWindow(last, harness.getAllSites());
 
     harness.finishAndCheck();
-    // On a saturated machine a site of two servers can lose its only link, and then refuses sends.
-    if (ProcessCluster.IS_TIMED) {
-      assertThat(workload.getRefusalCountByReason()).isEmpty();
-    }
+    assertThat(workload.getRefusalCountByReason()).isEmpty();
     assertThat(fetchUpgradeStatus().path("servers").findValuesAsText("supportedLevel"))
         .hasSize(3 * SERVERS_PER_SITE)
         .containsOnly("2");
@@ -141,9 +137,7 @@ class RollingUpgradeTest {
 
   private void stopServers(String servers) {
     for (String server : cluster.getTopology().resolveServers(servers)) {
-      if (ProcessCluster.IS_TIMED) {
-        operator.run(server, "drain");
-      }
+      operator.run(server, "drain");
       cluster.terminateServer(server);
     }
   }
@@ -151,12 +145,10 @@ class RollingUpgradeTest {
   private void startServers(String servers, String classPath, String component) {
     cluster.startServers(servers, Main.class.getName(), List.of("-cp", classPath));
     cluster.waitForView(component, TIMEOUT);
-    if (ProcessCluster.IS_TIMED) {
-      cluster
-          .getTopology()
-          .resolveServers(servers)
-          .forEach(server -> operator.run(server, "drain --cancel"));
-    }
+    cluster
+        .getTopology()
+        .resolveServers(servers)
+        .forEach(server -> operator.run(server, "drain --cancel"));
     workload.waitForProgress(component);
   }
 
