@@ -94,6 +94,7 @@ The verdict is still wrong, and only its cost is gone: in each run one receiver 
 | Messages that no disk had stayed known for ever | A server with a stale path only delegated, and so never learned that it was stale |
 | A site cancelled and repeated one request in each tick | It preferred the site of a waiting live batch, which was no holder |
 | At the end of a backlog a child and its parent waited 0.6 s for each other | The child had returned to the tree, and owned the piece that the parent needed |
+| **A site of three waited for ever** (`--operations`, seed 910075 at d8fd6109) | Each had delegated the same range to the next, and reported the request as pending. The ranks exclude a cycle only if all compute the same piece and check after their own request; we did not trace which failed. A request to an owner or a parent site is now late once delivery and another server have waited 5 s for it, even if no other has overtaken it. A first version with 2 s and no second condition repeated large batches on a link of 1 Mbit/s. |
 
 ## Open
 

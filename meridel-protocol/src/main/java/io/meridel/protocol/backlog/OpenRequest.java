@@ -35,6 +35,9 @@ final class OpenRequest {
   /** Whether a connection to the peer has closed since the request, possibly with its answers. */
   boolean connectionLost;
 
+  /** Whether a request of another server has waited for this one. */
+  boolean demanded;
+
   OpenRequest(
       long id,
       StreamState stream,

@@ -179,7 +179,11 @@ final class StreamBacklog {
     unlocatedSequence = 0;
     // An owner that trails its site keeps a part of its memory for its own window.
     long maxUsedBytes = services.credit().getMemoryBytes() * 7 / 8;
+    OpenRequest first = transfers.findRequest(stream.getReceived() + 1);
     for (ServedRange demand : demands) {
+      if (first != null && demand.getNextSequence() <= first.lastSequence) {
+        first.demanded = true;
+      }
       if (!demand.isFromSitePeer()) {
         continue;
       }

@@ -381,10 +381,22 @@ final class StreamTransfers {
     boolean blocking = starving && findFirstAwaited(request) == blockingSequence;
     LatenessDetector detector = services.selector().getDetector(request.choice);
     return (pathFailed && request.statistics.hasFailedRepeatedly())
+        || (blocking && mayWaitInCycle(request, slackMicros))
         || ((pathFailed || blocking) && detector.isLate(request, context.getNow(), slackMicros))
         || (blocking
             && detector.isStalled(
                 request, context.getAge(Math.max(unblockedAt, request.sentAt)), slackMicros));
+  }
+
+  /**
+   * Servers that disagree about owners or parent sites can wait for each other in a cycle. Each
+   * then reports its request as pending, and no other request overtakes it.
+   */
+  private boolean mayWaitInCycle(OpenRequest request, long slackMicros) {
+    return request.choice.role() != Role.HOLDER
+        && request.demanded
+        && context.getAge(Math.max(unblockedAt, request.sentAt))
+            > Timing.REQUEST_TIMEOUT_MICROS + slackMicros;
   }
 
   private void fail(OpenRequest request, boolean slowPath) {

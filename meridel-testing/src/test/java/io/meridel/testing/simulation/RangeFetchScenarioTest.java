@@ -5,6 +5,8 @@ import static io.meridel.testing.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.RangeFrame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,52 @@ class RangeFetchScenarioTest {
 
     assertThat(merge.computeWideAreaRatio()).isLessThan(1.1);
     merge.scenario.finish();
+  }
+
+  /** Owners that wait for each other in a cycle report their requests as pending for ever. */
+  @Test
+  void requestThatStaysPendingAtItsOwnerGoesToAHolder() {
+    Scenario scenario = new Scenario(2, 2);
+    List<SimulatedServer> receivers = scenario.simulation.getSite(2);
+    Runnable heal = scenario.isolate(receivers);
+    SentMessage message =
+        scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site1-1")));
+    scenario.runFor(3 * SECOND);
+    List<Long> pendingIds = new ArrayList<>();
+    scenario.network.dropFrames(
+        (_, frame) ->
+            frame instanceof RangeFrame.Request request
+                && request.isDelegated()
+                && pendingIds.add(request.requestId()));
+    Runnable stopReports =
+        scenario.simulation.repeat(
+            () -> SECOND / 2,
+            () -> {
+              RangeFrame pending = new RangeFrame.Pending(List.copyOf(pendingIds));
+              Scenario.injectFrame(receivers.getFirst(), receivers.getLast(), pending);
+              Scenario.injectFrame(receivers.getLast(), receivers.getFirst(), pending);
+              // Each server of a cycle also has another's request for the same range.
+              RangeFrame demand =
+                  new RangeFrame.Request(
+                      scenario.simulation.getNowMicros(),
+                      message.stream,
+                      new RangeFrame.Extent(1, message.streamSequence),
+                      1 << 20,
+                      false,
+                      "site2",
+                      List.of(),
+                      RangeFrame.Position.UNKNOWN);
+              receivers.forEach(
+                  server -> Scenario.injectFrame(scenario.getServer("site1-1"), server, demand));
+            });
+
+    heal.run();
+
+    scenario.waitForDelivery(message, receivers, 10 * SECOND);
+    assertThat(pendingIds).isNotEmpty();
+    stopReports.run();
+    scenario.network.dropFrames((_, _) -> false);
+    scenario.finish();
   }
 
   /** Each chunk has a second custodian, and each piece a second owner. */
