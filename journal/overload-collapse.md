@@ -51,6 +51,15 @@ We tried to keep an outlier out of a view until that is 5 s old (630214da). With
 views fell from about 0.9 to about 0.5 a second in two seeds. But three to five more servers stayed outside, although they kept up, and a server outside the view gets its streams as
 backlog. That was rejected. A view costs little unless it drops healthy servers, which the earlier handover addresses.
 
+## A handover in an overload
+
+`AdmissionScenarioTest` changed its view at one of 11 seeds. Admission was not the cause: a leader's mean wait reached 30 ms, so it ejected itself and handed over. A new group is in sync only after its leader's lag, here 300 ms.
+That exceeds the 190 ms in which a change settles, so a round began without the successor. The old group dissolved during it, and the whole site was outside the view for a second.
+
+A coordinator now starts no round for 1.5 s after a member of its view begins to lead a new group, unless the views have disagreed for that long. That seed keeps its view.
+With a successor whose disk stalls for 400 ms (`HandoverScenarioTest`), 5 of 10 seeds changed the view before, and none after. On 160 machines leaders ejected themselves 56 times in 6 minutes.
+We rejected a higher threshold for handovers: the next one would have broken the view in the same way.
+
 ## Ejections in a merge
 
 In the run at 6e1c3744, 10 to 19 servers were ejected at any time of a long merge. Of 147 ejections, 101 hit a server that was in its view and had a mean wait under 25 ms.

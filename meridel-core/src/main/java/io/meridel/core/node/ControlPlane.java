@@ -95,7 +95,7 @@ public final class ControlPlane {
             ejection);
     placement = new ClientPlacement(context, links, view, election, exchange);
     flusher = new GroupFlusher(context, links, overlay, installer);
-    coordinator = new ViewCoordinator(context, links, reports, overlay);
+    coordinator = new ViewCoordinator(context, links, reports, overlay, view);
     stability =
         new Stability(
             context,

@@ -46,15 +46,20 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
   private final Links links;
   private final PeerReports reports;
   private final LeaderOverlay overlay;
+  private final CurrentView view;
   private final RoundBackoff backoff = new RoundBackoff();
   private @Nullable Round round;
+  private Set<Long> knownGroups = Set.of();
+  private long regroupedAt;
   private long expectedDigest;
   private long expectedSince;
   private long agreedAt;
   private long leadingSince;
   private long nextRoundAt;
 
-  public ViewCoordinator(Context context, Links links, PeerReports reports, LeaderOverlay overlay) {
+  public ViewCoordinator(
+      Context context, Links links, PeerReports reports, LeaderOverlay overlay, CurrentView view) {
+    this.view = view;
     this.context = context;
     this.links = links;
     this.reports = reports;
@@ -70,6 +75,7 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
       nextRoundAt = 0;
       return;
     }
+    detectRegrouping();
     if (round != null) {
       if (context.getNow() > round.deadline) {
         decide(round);
@@ -98,17 +104,11 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
     }
     boolean coordinating = overlay.getInSyncGroups().iterator().next() == overlay.getOwnGroup();
     boolean settled =
-        context.getAge(Math.max(expectedSince, agreedAt))
-                > SETTLE_TIME_MICROS + reports.getIntervalMicros()
+        (context.getAge(Math.max(expectedSince, agreedAt))
+                    > SETTLE_TIME_MICROS + reports.getIntervalMicros()
+                && context.getAge(regroupedAt) > Timing.DISCOVERY_TIMEOUT_MICROS)
             || context.getAge(agreedAt) > Timing.DISCOVERY_TIMEOUT_MICROS;
-    // A new leader first waits for its followers and for the other leaders. The wait follows the
-    // current round trip, because a pause of seconds can be in the one from before.
-    boolean discoveryEnded =
-        context.getAge(leadingSince)
-            >= 2 * SETTLE_TIME_MICROS
-                + 6 * reports.getIntervalMicros()
-                + 6 * links.getMaxRoundTrip();
-    if (coordinating && settled && discoveryEnded && context.getNow() >= nextRoundAt) {
+    if (coordinating && settled && hasDiscoveryEnded() && context.getNow() >= nextRoundAt) {
       long timeout = backoff.computeTimeoutMicros(links.getMaxRoundTrip());
       long viewId = CurrentView.generateId(highestViewId, context.getRandom());
       List<Long> groups = List.copyOf(overlay.getInSyncGroups());
@@ -136,6 +136,33 @@ public final class ViewCoordinator implements LeaderOverlay.Listener {
         decide(open);
       }
     }
+  }
+
+  /**
+   * A new leader first waits for its followers and for the other leaders. The wait follows the
+   * current round trip, because a pause of seconds can be in the one from before.
+   */
+  private boolean hasDiscoveryEnded() {
+    return context.getAge(leadingSince)
+        >= 2 * SETTLE_TIME_MICROS + 6 * reports.getIntervalMicros() + 6 * links.getMaxRoundTrip();
+  }
+
+  /**
+   * Notes a new group that a member of this view leads. Its site is changing its leader, and no
+   * topology lists those members meanwhile, so a round would remove them although they keep up.
+   */
+  private void detectRegrouping() {
+    Set<Long> groups = overlay.getConnectedGroups();
+    for (long group : groups) {
+      Announcement.Topology topology = overlay.find(group, Announcement.Topology.class);
+      if (!knownGroups.contains(group)
+          && topology != null
+          && view.contains(topology.leader())
+          && hasDiscoveryEnded()) {
+        regroupedAt = context.getNow();
+      }
+    }
+    knownGroups = groups;
   }
 
   /** Late members are left out. If the others would only reinstall their view, they abandon. */
