@@ -133,7 +133,9 @@ public final class RangeFetcher implements Custody.Collector {
             : budget.hasFreeSpace() || (isInCustody(header) && budget.canPin(0, List.of()));
     fits |=
         isInCustody(header) && damagedSegments.stream().anyMatch(reclaimer::mayRepairBeyondReserve);
-    if (!budget.hasReserve(length) || (!fits && floor.covers(header.stream(), lastSequence))) {
+    if (floor.covers(header.stream(), lastSequence)
+        ? !(fits && budget.hasReserve(length))
+        : !budget.hasRepairReserve(length)) {
       return;
     }
     jobs.forEach(

@@ -166,6 +166,14 @@ public final class Budget {
   }
 
   /**
+   * Returns whether the repair of a batch above the history floor fits. It may take a unit of the
+   * journal's space, since a subscription that waits for it may pin all of the rest.
+   */
+  public boolean hasRepairReserve(int batchBytes) {
+    return log.isDiskFull() ? hasReserve(batchBytes) : getFreeBytes() + getUnitBytes() > batchBytes;
+  }
+
+  /**
    * Returns whether the log may take a batch that cannot be delivered yet. Such batches leave as
    * much to custody as they take, and get none of the space that a full log needs to resume sends.
    */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Filtered durable subscriptions in full logs. */
+/** Durable subscriptions in full logs. */
 class DurableFullMergeScenarioTest {
   @Test
   void idleFilteredSubscriptionsDoNotStopTheMergeOfThreeFullSides() {
@@ -34,6 +34,32 @@ class DurableFullMergeScenarioTest {
             simulation.getServers().stream()
                 .allMatch(server -> server.getStatus().acceptingSends()));
     scenario.finish();
+  }
+
+  @Test
+  void damagedBatchIsRepairedAlthoughItsSubscriptionPinsTheReserve() {
+    Settings settings = new Settings(List.of(5, 2)).limitBudget(2 << 20);
+    settings.cacheBytes = 0;
+    Scenario scenario = new Scenario(settings);
+    Simulation simulation = scenario.simulation;
+    SimulatedServer origin = scenario.getServer("site1-1");
+    SimulatedServer server = scenario.getServer("site2-1");
+    new DurableApp(simulation, server, "absent");
+    SentMessage message = simulation.addClient(origin).publish(1, 20_000).getFirst();
+    scenario.runFor(2 * SECOND);
+    Runnable heal = scenario.isolate(simulation.getSite(1));
+    publishUntilFull(scenario, origin);
+    heal.run();
+    scenario.runFor(5 * SECOND);
+    assertThat(server.getStatus().deliveredCount()).isLessThan(origin.getStatus().deliveredCount());
+
+    server.flipBatchBit(
+        server.getProcess().getLog().findBatch(message.stream, message.streamSequence));
+    SimulatedSubscriber reader = simulation.addSubscriber(server, false);
+
+    simulation.waitUntil(
+        "the batch is read", 3 * SECOND, () -> scenario.hasReceived(reader, message));
+    assertThat(server.getStatus().log().repairedCount()).isEqualTo(1);
   }
 
   @Test
