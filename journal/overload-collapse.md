@@ -66,6 +66,10 @@ In the run at 6e1c3744, 10 to 19 servers were ejected at any time of a long merg
 The samples cannot tell whether a lag of 1 s or the storage rate was the reason, so leaders now log it. The rate was compared with the fastest member's, which in a
 burst of ranges is several times the others'. It is now compared with the median's. That has a unit test, and has not run on machines.
 
+Range requests stayed with a server for up to 1.5 s after its ejection, since each stream found its own to be late in turn. They now move at the ejection, if another holder is known.
+Over eight seeds of `SlowHostScenarioTest`, the merge with slow hosts took 2.56 to 2.78 s in place of 2.64 to 2.94, and none fails in place of three. A tenth seed still fails, at 1.26 times the merge on equal hosts for a limit of 1.25.
+Preferring a distant holder to an ejected one of the own site changed nothing.
+
 ## Flapping and overload on 320 machines
 
 From the records of [that run](range-fetch-on-machines.md#320-machines). Both phases began with over a million messages of backlog.

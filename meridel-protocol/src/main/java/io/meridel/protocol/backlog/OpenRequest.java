@@ -19,6 +19,7 @@ final class OpenRequest {
   @Nullable LinkWindow window;
 
   final long epoch;
+  private final boolean peerEjected;
   final long firstSequence;
   final long sentAt;
   long lastSequence;
@@ -52,6 +53,7 @@ final class OpenRequest {
     this.window = choice.window();
     this.statistics = statistics;
     this.epoch = path.peer().getEpoch();
+    this.peerEjected = path.peer().getState().ejected();
     this.firstSequence = firstSequence;
     this.sentAt = now;
     this.heardAt = now;
@@ -62,5 +64,10 @@ final class OpenRequest {
    */
   boolean isLinkBusy() {
     return !path.peer().isLocal() && path.peer().isReceiving(Lane.BACKLOG);
+  }
+
+  /** Returns whether the peer has been ejected for being slow since it got this request. */
+  boolean hasLostPeerToEjection() {
+    return !peerEjected && path.peer().getState().ejected();
   }
 }

@@ -277,6 +277,8 @@ final class StreamTransfers {
           || (!linkBusy
               && (request.connectionLost || !peer.isLive() || peer.getEpoch() != request.epoch))) {
         cancel(request);
+      } else if (request.hasLostPeerToEjection() && hasAlternative(request)) {
+        cancel(request);
       } else if (context.getAge(request.heardAt)
           > Timing.TRANSFER_TIMEOUT_MICROS
               + roundTripMicros
