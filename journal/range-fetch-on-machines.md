@@ -200,7 +200,57 @@ That target had grown with the cluster, by the relay delay of admission. It now 
 
 **Question.** Does that hold at full size, also for the hot site with kills? Do flapping and an overload keep the view and the latency, when they start without a backlog?
 
+Commit 6115d86b, with the hosts, sites and budget of [the earlier run](#320-machines). The median host measured 274,000 msg/s, and 22 less than the load. It ran once.
+
+```sh
+bin/railway-run ... --startup 35 --apps 10000 steady:10 split:40 steady:120 hot-site:85 steady:12 \
+    kill:6:site14-1,site1-1,site1-12,site3-7,site8-1,site10-4,site12-9 steady:137 flap:30 steady:20 rate:20:300000 steady:20 rate:60:5000
+```
+
+**Both merges now end under the full load. The even split's took 3.3 times its limit, live p99 exceeded 1 s at every server at some time, and one restarted server never caught up.** The limit is the backlog divided by the median capacity less the load.
+
+| | Steady | Merge after the even split | Merge after the hot site was alone, with 7 kills |
+|---|---|---|---|
+| Backlog; limit | | 4.5 million; 37 s | 6.4 million; 52 s |
+| Converged: 50%, 75%, 90%, last | | 31, **120**, 120 s, never | 97, **97**, 97 s, never |
+| Servers within twice the limit; twice their own; neither | | 172; 40; 108 | 289; 13; 18 |
+| Stored, msg/s | 150,283 | 150,082 | 149,861 |
+| Live p50 at the median server, ms | 201 | 220 | 281 |
+| Live p99 at the median server, in each 10 s | 410 to 610 ms | 541 to 1,098 ms | 680 to 1,327 ms |
+| Servers over 1 s, in each 10 s | 1 to 22 | 8 to 306 | 31 to 310 |
+| **Cores of the mean host** | | | |
+| Server computing | 0.46 | 0.58 | 0.64 |
+| Server in the kernel | 0.30 | 0.35 | 0.39 |
+| Of those two, the protocol thread | 0.34 | 0.36 | 0.41 |
+| Apps | 0.66 | 0.79 | 0.95 |
+| Tunnels and the rest | 0.92 | 1.00 | 1.14 |
+| Withheld by the hypervisor | 0.56 | 0.55 | 0.55 |
+| **Idle,** and waiting for the disk | 2.92, 0.13 | **2.54,** 0.14 | **2.13,** 0.15 |
+| The side that lacked most waited for: the rate; a grant | | **94%**; 5% | **91%**; 8% |
+
+The steady column is the 58 s after the second merge. The first merge ended in the second in which the next fault began.
+
+**What stands in the way: the rate yields to the latency of single sites.** The hosts were 40% idle, and no longer waited for each other's ranges. They waited for the rate, which follows the worst site's congestion.
+For the first 40 s of the even split's merge, site10 and site12 in turn reported 140 to 295%, while the median server mostly reported under 60%. The minimum rate then fell to a tenth, and the backlog did not shrink.
+That congestion was real: up to 29% of the messages of single publishers in those sites were over 1 s late everywhere. Both sites had hosts that lost a quarter to a third of their time, and we did not trace through which role these delayed the others.
+Afterwards the view delivered 200,000 to 240,000 msg/s at a p99 of 650 to 870 ms, which alone would have taken about twice the limit.
+
+So on these hosts the two goals exclude each other. The rate that keeps the worst site near 1 s is barely that of twice the limit, and the minimum rate alone [left a tenth of the servers over 1 s](#160-machines-the-targets-of-the-rate).
+The cap of the target, which we added for this run, raised each congestion by up to 59 points. It probably cost time and gained latency; no run separates that. We kept it, since users are promised the latency, and a merge of 10 minutes.
+
+**The tail.**
+
+| Servers | Converged | Cause |
+|---|---|---|
+| The hot site, in the second merge | 117 to 122 s | It had the larger growth to catch up with, and its hosts run half of all publishers. They were 13 to 25% idle. |
+| site2-10, site13-17 | Still gaining over 200,000 msg/s at the end | The hypervisor withheld a third of their time or more. |
+| site14-1 | **Never** | A fault of the product. After its restart its protocol thread was full at 25,000 msg/s, on a host that was half idle, and later took 7 s for a cycle. |
+| site2-22 | Never | Its host measured 60,000 msg/s. At the end it also waited for a request at site14-1. |
+
+**Safety.** The other 316 subscribers delivered the same 81,704,195 messages, with no duplicate and no wrong order. No send was refused before the flapping.
+
 ## Open
 
-1. The first 15 s of a merge, and the target of its congestion. [One rate for a view](one-rate-for-a-view.md) has not run on 320 machines.
-2. The next schedule needs 150 s after the even split and 210 s after the hot site, and flapping and overload in a run of their own.
+1. A site with slow hosts holds the merge of its view at the minimum rate or below. Finding the role through which those hosts delay it would gain more than another controller.
+2. Live p99 exceeds 1 s in the first 10 to 30 s after a heal, and around kills.
+3. Every figure here is of one run, on hosts whose speeds differ between runs.
