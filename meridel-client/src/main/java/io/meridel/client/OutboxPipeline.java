@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -331,7 +332,9 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
         OutboxDependencies.Query query = relay.pollQuery();
         OutboxRelay.Task task = relay.pollTask(getNowMillis());
         if (query != null || task != null) {
+          long lingerEndNanos = System.nanoTime() + MAX_LINGER_NANOS;
           executeTask(query, task);
+          lingerUntil(lingerEndNanos);
         } else if (closed) {
           return;
         } else {
@@ -361,6 +364,18 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
       stateChanged.signalAll();
       if (getState().hasUnsentRuns()) {
         signalWriter();
+      }
+    }
+  }
+
+  /** A quick disk would otherwise get a write, and the server a run, for every few messages. */
+  private void lingerUntil(long endNanos) {
+    if (!closed && !isEager()) {
+      lock.unlock();
+      try {
+        LockSupport.parkNanos(this, endNanos - System.nanoTime());
+      } finally {
+        lock.lock();
       }
     }
   }

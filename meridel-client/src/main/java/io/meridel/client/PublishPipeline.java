@@ -22,7 +22,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * delay. Each write asks for the server's frontier, and the runs follow its answer.
  */
 final class PublishPipeline extends RunSender<PendingRun> {
-  private static final int MAX_EAGER_RUNS = 2;
-  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MAX_LINGERING_BYTES = MessageLimits.MAX_RUN_BYTES * 3 / 4;
 
   private final ProducerId producer;
@@ -373,10 +370,6 @@ final class PublishPipeline extends RunSender<PendingRun> {
   private boolean hasUnsentRuns() {
     return openRun != null
         || waitingRuns.size() + timedOutRuns.size() > state.getInFlightRunCount();
-  }
-
-  private boolean isEager() {
-    return state.getInFlightRunCount() < MAX_EAGER_RUNS;
   }
 
   private void signalWriterUnlessLingering() {

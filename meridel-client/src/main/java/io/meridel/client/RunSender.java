@@ -31,6 +31,11 @@ abstract class RunSender<T extends RunBlock> {
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int MAX_EAGER_RUNS = 2;
+
+  /** How long messages collect between two writes, unless the sender {@link #isEager}. */
+  static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   static final ProducerState.Refusal CLOSED =
       new ProducerState.Refusal("client_closed", "the client was closed");
 
@@ -238,6 +243,11 @@ abstract class RunSender<T extends RunBlock> {
   /** Returns the reason of an unknown outcome while there is a connection. */
   final String getUnknownReason() {
     return unknownReason;
+  }
+
+  /** Returns whether so few runs await an outcome that the next must not wait for more messages. */
+  final boolean isEager() {
+    return getState().getInFlightRunCount() < MAX_EAGER_RUNS;
   }
 
   final void recordProgress() {
