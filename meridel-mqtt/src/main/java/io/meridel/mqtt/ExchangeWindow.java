@@ -23,7 +23,7 @@ final class ExchangeWindow {
   private static final int MAX_COUNT = 4096;
 
   /** Each write of a persistent session lists its exchanges. */
-  private static final int MAX_PERSISTENT_COUNT = 256;
+  private static final int MAX_PERSISTENT_COUNT = 512;
 
   /** These are always allowed, so that clients which exhaust the total cannot starve others. */
   private static final int MIN_COUNT = 8;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class OutboundFlow {
 
   /** The limit on the messages of a persistent session that wait for a write or a witness. */
-  private static final int MAX_STAGED_BYTES = 512 << 10;
+  private static final int MAX_STAGED_BYTES = 1 << 20;
 
   /** Mosquitto's default {@code max_inflight_messages}. It drops a QoS 2 message beyond that. */
   private static final int BRIDGE_MAX_QOS_2_COUNT = 20;
