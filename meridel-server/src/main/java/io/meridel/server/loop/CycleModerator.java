@@ -10,6 +10,9 @@ final class CycleModerator {
   private static final long MAX_INTERVAL_MICROS = 6500;
   private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 500;
 
+  /** A shorter sleep costs as much as the cycle that it saves, and only delays a lone client. */
+  private static final long MIN_EFFECTIVE_INTERVAL_MICROS = 150;
+
   /** With longer intervals, one cycle's traffic would not fit the windows of the other threads. */
   private static final long MAX_TRAFFIC_INTERVAL_MICROS = 2000;
 
@@ -96,6 +99,7 @@ final class CycleModerator {
         Math.min(
             maxIntervalMicros,
             Math.max(loadIntervalMicros, (long) (batchingFactor * minIntervalMicros)));
+    intervalMicros = intervalMicros < MIN_EFFECTIVE_INTERVAL_MICROS ? 0 : intervalMicros;
     nextCycleMicros =
         Math.clamp(nextCycleMicros, nowMicros - BURST_CYCLE_COUNT * intervalMicros, nowMicros)
             + intervalMicros;
