@@ -1,8 +1,10 @@
 package io.meridel.client;
 
 import io.meridel.client.FrameReader.ReceivedFrame;
+import io.meridel.wire.BatchReceipts;
 import io.meridel.wire.client.ClientFrame;
 import io.meridel.wire.client.ClientProtocol;
+import io.meridel.wire.client.ServerFrame;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -40,14 +42,24 @@ final class Stripe {
     try {
       connection.open(address, sslEngineFactory, hello);
       connection.writeFrame(new ClientFrame.JoinStripe(key));
+      BatchReceipts receipts = new BatchReceipts();
       for (int frameCount = 1; ; frameCount++) {
         if (frameCount % FRAMES_PER_WRITE == 0) {
           // The frame has no effect. BoringSSL closes after 32 key updates with no data between
           // them.
           connection.writeFrame(new ClientFrame.Cancel(Long.MAX_VALUE));
         }
-        frames.add(connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES));
+        ReceivedFrame received = connection.receiveFrame(ClientProtocol.MAX_SERVER_FRAME_BYTES);
+        int receiptBytes =
+            sslEngineFactory == null
+                    && received.frame() instanceof ServerFrame.BatchDelivery delivery
+                ? receipts.recordBatch(delivery.batch())
+                : 0;
+        frames.add(received);
         changeListener.run();
+        if (receiptBytes > 0) {
+          connection.writeFrame(new ClientFrame.Credit(ClientProtocol.CONNECTION_ID, receiptBytes));
+        }
       }
     } catch (Throwable e) {
       close(Objects.requireNonNullElse(e.getMessage(), e.toString()));

@@ -27,7 +27,7 @@ record FrameDispatcher(NodeAssembly parts, StatusReporter statusReporter) {
         parts.links.onPing(peer, ping);
         parts.budget.getPeerOffers().recordOffer(peer);
       }
-      case LinkFrame.Preconnect _ -> {}
+      case LinkFrame.Preconnect _, LinkFrame.Receipt _ -> {}
       case AdminFrame _, SubscriptionFrame _, CustodyFrame.AuditAnswer _ ->
           parts.services.onFrame(peer.getId(), frame);
       case ReplicationFrame.Locate locate -> {

@@ -1,5 +1,6 @@
 package io.meridel.server.disk;
 
+import io.meridel.server.net.NativeFunctions;
 import io.meridel.storage.DiskFullException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -28,7 +29,7 @@ final class SpaceCalls {
   private static final long ERRNO_OFFSET =
       CALL_STATE.byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final MethodHandle OPEN =
-      link(
+      NativeFunctions.linkFunction(
           "open",
           FunctionDescriptor.of(
               ValueLayout.JAVA_INT,
@@ -38,12 +39,12 @@ final class SpaceCalls {
           Linker.Option.firstVariadicArg(2),
           Linker.Option.captureCallState("errno"));
   private static final MethodHandle RENAME =
-      link(
+      NativeFunctions.linkFunction(
           "rename",
           FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.ADDRESS),
           Linker.Option.captureCallState("errno"));
   private static final MethodHandle FALLOCATE =
-      link(
+      NativeFunctions.linkFunction(
           "posix_fallocate",
           FunctionDescriptor.of(
               ValueLayout.JAVA_INT,
@@ -51,7 +52,8 @@ final class SpaceCalls {
               ValueLayout.JAVA_LONG,
               ValueLayout.JAVA_LONG));
   private static final MethodHandle CLOSE =
-      link("close", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+      NativeFunctions.linkFunction(
+          "close", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
 
   /** Returns an error number, or 0. */
   private interface Call {
@@ -118,7 +120,8 @@ final class SpaceCalls {
   @SuppressWarnings("restricted")
   private static String describeError(int errorNumber) throws IOException {
     MethodHandle describe =
-        link("strerror", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_INT));
+        NativeFunctions.linkFunction(
+            "strerror", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_INT));
     try {
       return ((MemorySegment) describe.invokeExact(errorNumber))
           .reinterpret(Integer.MAX_VALUE)
@@ -126,12 +129,5 @@ final class SpaceCalls {
     } catch (Throwable e) {
       throw new IOException("error number " + errorNumber, e);
     }
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle link(
-      String function, FunctionDescriptor descriptor, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(function), descriptor, options);
   }
 }

@@ -1,13 +1,18 @@
 package io.meridel.server.peer;
 
 import io.meridel.server.net.FrameDecoder;
+import io.meridel.server.net.FrameEncoder;
 import io.meridel.server.net.NettyBuffer;
 import io.meridel.server.net.OutboundFrames;
+import io.meridel.server.net.ZeroCopySender;
 import io.meridel.server.security.Tls;
+import io.meridel.wire.Batch;
+import io.meridel.wire.BatchReceipts;
 import io.meridel.wire.MalformedDataException;
 import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.peer.Lane;
+import io.meridel.wire.peer.LinkFrame;
 import io.meridel.wire.peer.PeerFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -78,6 +83,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private List<Received> received = new ArrayList<>();
   private long receivedBytes;
   private long helloSentMicros;
+  private @Nullable BatchReceipts receipts;
 
   /** When the first bytes of the decoder's partial frame arrived, or 0. */
   private long frameStartMicros;
@@ -231,7 +237,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       PeerFrame frame = PeerFrame.CODEC.decodeKnown(NettyBuffer.wrap(buffer));
-      if (frame != null) {
+      if (frame instanceof LinkFrame.Receipt(int byteCount)) {
+        ZeroCopySender.getSender(handlerContext.channel()).recordReceipt(byteCount);
+      } else if (frame != null) {
+        confirmBatch(handlerContext.channel(), frame.getLiveBatch());
         received.add(new Received(frame, buffer.retain()));
         receivedBytes += FRAME_OVERHEAD_BYTES + buffer.readableBytes();
       }
@@ -305,7 +314,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           .deregister()
           .addListener(_ -> moveToNodeThread(handlerContext.channel()));
     } else {
+      if (wideAreaSocket == null && handlerContext.pipeline().get(SslHandler.class) == null) {
+        receipts = new BatchReceipts();
+      }
       reportHello();
+    }
+  }
+
+  private void confirmBatch(Channel socket, @Nullable Batch batch) {
+    int byteCount = receipts == null || batch == null ? 0 : receipts.recordBatch(batch);
+    if (byteCount > 0) {
+      OutboundFrames frames = new OutboundFrames();
+      frames.add(
+          new FrameEncoder(socket.alloc()), PeerFrame.CODEC, new LinkFrame.Receipt(byteCount));
+      frames.writeTo(socket);
     }
   }
 

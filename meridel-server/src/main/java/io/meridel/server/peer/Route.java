@@ -47,7 +47,7 @@ final class Route implements PeerConnection.Listener, PeerConnection.ConnectList
 
   /** Queues a frame until {@link #flush}. */
   void enqueue(PeerFrame frame) {
-    queued.add(context.encoder(), PeerFrame.CODEC, frame);
+    queued.add(context.encoder(), PeerFrame.CODEC, frame, frame.getLiveBatch());
   }
 
   void flush() {

@@ -2,6 +2,7 @@ package io.meridel.server.session;
 
 import io.meridel.protocol.Subscription;
 import io.meridel.server.loop.NodeLoop;
+import io.meridel.server.net.ZeroCopySender;
 import io.meridel.server.security.Permissions;
 import io.meridel.services.admin.AdminException;
 import io.meridel.services.admin.DurableSubscriptions;
@@ -127,6 +128,8 @@ final class NativeRequests {
 
   private void dispatchFrame(ClientFrame frame) {
     switch (frame) {
+      case ClientFrame.Credit(long id, int bytes) when id == ClientProtocol.CONNECTION_ID ->
+          ZeroCopySender.getSender(client.getChannel()).recordReceipt(bytes);
       case ClientFrame.Credit(long id, int bytes) -> {
         NativeSubscription subscription = subscriptions.get(id);
         if (subscription != null) {

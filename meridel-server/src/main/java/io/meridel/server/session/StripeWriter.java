@@ -67,7 +67,7 @@ final class StripeWriter {
       return;
     }
     OutboundFrames frames = new OutboundFrames();
-    frames.add(encoder, ServerFrame.CODEC, delivery);
+    frames.add(encoder, ServerFrame.CODEC, delivery, delivery.batch());
     stripe.unwrittenBytes.addAndGet(frames.getByteCount());
     totalUnwrittenBytes.charge(frames.getByteCount());
     Tasks.post(stripe.channel.eventLoop(), () -> writeFrames(stripe, frames));

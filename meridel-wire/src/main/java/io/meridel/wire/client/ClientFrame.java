@@ -249,7 +249,10 @@ public sealed interface ClientFrame {
   @Tag(110)
   record AcceptRetainedUsers() implements ClientFrame {}
 
-  /** Adds to the credit of subscription {@code id}. */
+  /**
+   * Adds to the credit of subscription {@code id}. On a stripe, with {@link
+   * ClientProtocol#CONNECTION_ID}, it is a {@link io.meridel.wire.BatchReceipts receipt}.
+   */
   @Tag(5)
   record Credit(long id, int bytes) implements ClientFrame {}
 

@@ -25,6 +25,13 @@ public sealed interface LinkFrame extends PeerFrame {
       ServerState state)
       implements LinkFrame {}
 
+  /**
+   * Confirms the next {@code byteCount} bytes of its connection's large {@link
+   * PeerFrame#getLiveBatch live batches}. It ends at the transport.
+   */
+  @Tag(25)
+  record Receipt(int byteCount) implements LinkFrame {}
+
   /** Has no effect but to open the connection for {@code key} before it is needed. */
   @Tag(24)
   record Preconnect(long key) implements LinkFrame {

@@ -1,5 +1,6 @@
 package io.meridel.wire.peer;
 
+import io.meridel.wire.Batch;
 import io.meridel.wire.Codec;
 import io.meridel.wire.SharedBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ public sealed interface PeerFrame
 
   /** Returns the bytes that follow the encoded fields, or the first of several parts, or null. */
   default @Nullable SharedBuffer getAttachment() {
+    return null;
+  }
+
+  /** Returns the batch of a transfer, which is the frame's attachment, or null. */
+  default @Nullable Batch getLiveBatch() {
     return null;
   }
 

@@ -49,6 +49,11 @@ public sealed interface ReplicationFrame extends PeerFrame {
     }
 
     @Override
+    public Batch getLiveBatch() {
+      return batch;
+    }
+
+    @Override
     public long getOrderingKey() {
       return stream() + Ids.mix(0, batch.header().firstSequence());
     }
@@ -66,6 +71,11 @@ public sealed interface ReplicationFrame extends PeerFrame {
     @Override
     public SharedBuffer getAttachment() {
       return transfer.getAttachment();
+    }
+
+    @Override
+    public Batch getLiveBatch() {
+      return transfer.batch();
     }
 
     @Override
