@@ -244,7 +244,7 @@ final class PublishPipeline extends RunSender<PendingRun> {
       Frontier after,
       Consumer<PublishOutcome> callback) {
     ByteBuffer payload = message.payload();
-
+    Connection idleConnection = null;
     lock.lock();
     try {
       Run<PendingRun> head = state.findRefusableHead();
@@ -275,7 +275,11 @@ final class PublishPipeline extends RunSender<PendingRun> {
         openRun = run;
 
         bufferedBytes += run.getChargedBytes();
-        signalWriterUnlessLingering();
+        idleConnection =
+            state.getInFlightRunCount() > 0 || state.hasUnsentRuns() ? null : connection;
+        if (idleConnection == null) {
+          signalWriterUnlessLingering();
+        }
       }
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
@@ -287,6 +291,9 @@ final class PublishPipeline extends RunSender<PendingRun> {
       return null;
     } finally {
       lock.unlock();
+      if (idleConnection != null) {
+        idleConnection.writeOnCaller();
+      }
     }
   }
 
