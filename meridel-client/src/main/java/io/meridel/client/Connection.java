@@ -29,7 +29,7 @@ final class Connection {
   private final AtomicBoolean receivedInput;
   private final Map<Integer, Stripe> stripes = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
-  private volatile @Nullable ConnectionDriver driver;
+  private volatile Runnable signalListener = () -> {};
 
   Connection() throws IOException {
     this(new AtomicBoolean());
@@ -107,22 +107,11 @@ final class Connection {
 
   /** Makes the driver look for work. */
   void signalWriter() {
-    ConnectionDriver current = driver;
-    if (current != null) {
-      current.handleSignal();
-    }
+    signalListener.run();
   }
 
-  /** Does the same, or that work itself. It does not block. The caller must hold no lock. */
-  void writeOnCaller() {
-    ConnectionDriver current = driver;
-    if (current != null) {
-      current.writeOnCaller();
-    }
-  }
-
-  void setDriver(ConnectionDriver driver) {
-    this.driver = driver;
+  void setSignalListener(Runnable listener) {
+    signalListener = listener;
   }
 
   @Nullable String getCloseReason() {

@@ -13,11 +13,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,6 @@ final class ConnectionDriver implements SelectorThread.Handler {
     void onFrame(ReceivedFrame received) throws IOException;
   }
 
-  private static final boolean DIRECT = (int) io.meridel.wire.Exp.get("direct", 1) == 1;
   private final Connection connection;
   private final RunSender<?> sender;
   private final int windowBytes;
@@ -44,9 +40,6 @@ final class ConnectionDriver implements SelectorThread.Handler {
   private final Runnable queuedTurn = this::runQueuedTurn;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
-
-  /** Guards the connection's transport and writer, and the fields below. */
-  private final Lock turnLock = new ReentrantLock();
 
   /** The runs from {@link #encodedRunCount} on have not reached the writer. */
   private final List<ProducerState.Transmission<? extends RunBlock>> transmissions =
@@ -83,7 +76,7 @@ final class ConnectionDriver implements SelectorThread.Handler {
   }
 
   void start() {
-    connection.setDriver(this);
+    connection.setSignalListener(this::handleSignal);
     queueTurn();
   }
 
@@ -97,31 +90,10 @@ final class ConnectionDriver implements SelectorThread.Handler {
     if (readable) {
       connection.transport.markReadable();
     }
-    runTurn(false);
+    runTurn();
   }
 
-  /**
-   * Writes on an app's thread, which takes as long as waking the selector thread would. A thread
-   * with many sockets is rarely woken, so it gets the work.
-   */
-  void writeOnCaller() {
-    if (!DIRECT || thread.hasManySockets() || !turnLock.tryLock()) {
-      queueTurn();
-      return;
-    }
-    try {
-      pollDue = true;
-      if (key == null || endCause.isDone() || !writeFrames()) {
-        queueTurn();
-      }
-    } catch (Throwable e) {
-      connection.close(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    } finally {
-      turnLock.unlock();
-    }
-  }
-
-  void handleSignal() {
+  private void handleSignal() {
     if (Thread.currentThread().equals(readingThread)) {
       pollDue = true;
     } else {
@@ -137,16 +109,15 @@ final class ConnectionDriver implements SelectorThread.Handler {
 
   private void runQueuedTurn() {
     turnQueued.set(false);
-    runTurn(true);
+    pollDue = true;
+    runTurn();
   }
 
-  private void runTurn(boolean pollsSender) {
+  private void runTurn() {
     if (endCause.isDone()) {
       return;
     }
-    turnLock.lock();
     try {
-      pollDue |= pollsSender;
       String closeReason = connection.getCloseReason();
       if (closeReason != null) {
         throw new IOException(closeReason);
@@ -164,8 +135,6 @@ final class ConnectionDriver implements SelectorThread.Handler {
           (suspended ? 0 : SelectionKey.OP_READ) | (socketFull ? SelectionKey.OP_WRITE : 0));
     } catch (Throwable e) {
       end(e instanceof CancelledKeyException ? new ClosedChannelException() : e);
-    } finally {
-      turnLock.unlock();
     }
   }
 
@@ -233,15 +202,14 @@ final class ConnectionDriver implements SelectorThread.Handler {
 
   /** The deadlines of the sender never decrease, so a scheduled timer is early enough. */
   private void scheduleTurn(long delayNanos) {
-    if (delayNanos != Long.MAX_VALUE && !thread.isCurrent()) {
-      queueTurn();
-    } else if (delayNanos != Long.MAX_VALUE && !timerScheduled) {
+    if (delayNanos != Long.MAX_VALUE && !timerScheduled) {
       timerScheduled = true;
       thread.schedule(
           delayNanos,
           () -> {
             timerScheduled = false;
-            runTurn(true);
+            pollDue = true;
+            runTurn();
           });
     }
   }

@@ -52,7 +52,6 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
   private static final long MIN_CLOSE_TIMEOUT_MILLIS = 5000;
 
   private final long startNanos = System.nanoTime();
-  private static final int LINGER = (int) io.meridel.wire.Exp.get("linger", 1);
   private final Outbox outbox;
   private final CausalContext context;
   private final ExchangeTable exchanges;
@@ -333,7 +332,7 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
         OutboxDependencies.Query query = relay.pollQuery();
         OutboxRelay.Task task = relay.pollTask(getNowMillis());
         if (query != null || task != null) {
-          long lingerEndNanos = System.nanoTime() + LINGER * MAX_LINGER_NANOS;
+          long lingerEndNanos = System.nanoTime() + MAX_LINGER_NANOS;
           executeTask(query, task);
           lingerUntil(lingerEndNanos);
         } else if (closed) {

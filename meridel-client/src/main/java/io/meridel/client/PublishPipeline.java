@@ -244,7 +244,7 @@ final class PublishPipeline extends RunSender<PendingRun> {
       Frontier after,
       Consumer<PublishOutcome> callback) {
     ByteBuffer payload = message.payload();
-    Connection idleConnection = null;
+
     lock.lock();
     try {
       Run<PendingRun> head = state.findRefusableHead();
@@ -275,11 +275,7 @@ final class PublishPipeline extends RunSender<PendingRun> {
         openRun = run;
 
         bufferedBytes += run.getChargedBytes();
-        idleConnection =
-            state.getInFlightRunCount() > 0 || state.hasUnsentRuns() ? null : connection;
-        if (idleConnection == null) {
-          signalWriterUnlessLingering();
-        }
+        signalWriterUnlessLingering();
       }
       bufferedBytes -= run.getChargedBytes();
       run.add(subject, headers, payload, callback);
@@ -291,9 +287,6 @@ final class PublishPipeline extends RunSender<PendingRun> {
       return null;
     } finally {
       lock.unlock();
-      if (idleConnection != null) {
-        idleConnection.writeOnCaller();
-      }
     }
   }
 

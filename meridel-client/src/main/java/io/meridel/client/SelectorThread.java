@@ -39,8 +39,8 @@ final class SelectorThread {
   private final long originNanos = System.nanoTime();
   private final int index;
 
-  /** Changed with the monitor of the class. */
-  private volatile int userCount;
+  /** Guarded by the monitor of the class. */
+  private int userCount;
 
   private boolean stopped;
 
@@ -56,7 +56,6 @@ final class SelectorThread {
   }
 
   /** Returns a thread, which runs at least until the matching {@link #release}. */
-  @SuppressWarnings("NonAtomicVolatileUpdate")
   static synchronized SelectorThread acquire() throws IOException {
     SelectorThread selected = null;
     for (int index = 0; index < THREADS.length; index++) {
@@ -76,7 +75,7 @@ final class SelectorThread {
    */
   static boolean tryBatchCallback(Executor executor, Runnable task) {
     SelectorThread thread = CURRENT.get();
-    if (thread == null || !thread.hasManySockets()) {
+    if (thread == null || thread.selector.keys().size() < MIN_BATCHING_SOCKET_COUNT) {
       return false;
     }
     thread.callbacks.addTask(executor, task);
@@ -84,7 +83,6 @@ final class SelectorThread {
   }
 
   /** Called on this thread. */
-  @SuppressWarnings("NonAtomicVolatileUpdate")
   void release() {
     synchronized (SelectorThread.class) {
       if (--userCount == 0) {
@@ -92,15 +90,6 @@ final class SelectorThread {
         stopped = true;
       }
     }
-  }
-
-  /** Thread-safe. */
-  boolean hasManySockets() {
-    return userCount >= MIN_BATCHING_SOCKET_COUNT;
-  }
-
-  boolean isCurrent() {
-    return equals(CURRENT.get());
   }
 
   Selector getSelector() {

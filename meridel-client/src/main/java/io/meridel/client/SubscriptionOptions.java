@@ -20,7 +20,7 @@ public final class SubscriptionOptions {
   boolean fromState;
   boolean withViews;
   String durableName = "";
-  int windowBytes = 32 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  int windowBytes = 32 << 20;
   boolean borrowMessages;
   @Nullable Duration cursorTimeout;
 

@@ -41,10 +41,6 @@ final class ProcessTable {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(directory.getLogFile(name).toFile()))
             .redirectErrorStream(true);
-    if (Long.getLong("exp.shuge", 0) == 1) {
-      builder.environment().put("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
-      builder.environment().put("MALLOC_ARENA_MAX", "2");
-    }
     builder.environment().putAll(environment);
     try {
       // setsid forks only as a process group leader, which a new child is not, so the pid stays.

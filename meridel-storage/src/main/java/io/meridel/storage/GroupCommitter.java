@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommitter {
   private static final int MIN_PIPELINED_BYTES = 256 * 1024;
   private static final int MAX_GROUP_BYTES = 8 << 20;
-  private static final int MAX_WRITING_BYTES = 2 * (int) io.meridel.wire.Exp.get("win", 1) * MAX_GROUP_BYTES;
+  private static final int MAX_WRITING_BYTES = 2 * MAX_GROUP_BYTES;
 
   /** Long enough that a busy log, whose next write says the same, writes no END records. */
   private static final long END_RECORD_DELAY_MILLIS = 50;

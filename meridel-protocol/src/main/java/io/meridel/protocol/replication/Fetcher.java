@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * while batches flow, and otherwise only at its timer.
  */
 final class Fetcher implements InventorySender.Upstreams {
-  private static final int MAX_WINDOW_BYTES = 32 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
-  private static final int MAX_SITE_WINDOW_BYTES = 16 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
-  private static final long MAX_UNSYNCED_BYTES = 64 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MAX_SITE_WINDOW_BYTES = 16 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final long MIN_HELD_BYTES = 1 << 20;
   private static final long MAX_HELD_BYTES = 4L << 30;
 

@@ -31,9 +31,9 @@ import java.util.Set;
 
 /** Seals runs into the batches of one stream at a time. No other writer ever appends to it. */
 final class StreamWriter {
-  private static final int MAX_BATCH_BYTES = (int) io.meridel.wire.Exp.get("batch", 512) << 10;
+  private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int MAX_BATCH_RUNS = 1024;
-  private static final long MAX_UNACKNOWLEDGED_BYTES = 32 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
   private static final long MAX_UNSYNCED_BYTES = 128 << 20;
   private static final int MAX_BATCHES_PER_CYCLE = 64;
 

@@ -11,7 +11,7 @@ final class CycleModerator {
   private static final long INTERVAL_PER_REMOTE_SITE_MICROS = 500;
 
   /** A shorter sleep costs as much as the cycle that it saves, and only delays a lone client. */
-  private static final long MIN_EFFECTIVE_INTERVAL_MICROS = (int) io.meridel.wire.Exp.get("mincycle", 150);
+  private static final long MIN_EFFECTIVE_INTERVAL_MICROS = 150;
 
   /** With longer intervals, one cycle's traffic would not fit the windows of the other threads. */
   private static final long MAX_TRAFFIC_INTERVAL_MICROS = 2000;

@@ -86,14 +86,6 @@ public final class ZeroCopySender {
         || channel.pipeline().get(SslHandler.class) != null) {
       return;
     }
-    if ((int) io.meridel.wire.Exp.get("zc", 1) == 0) {
-      return;
-    }
-    if ((int) io.meridel.wire.Exp.get("reno", 0) == 1) {
-      channel.config().setOption(
-          new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4),
-          java.nio.ByteBuffer.allocateDirect(4).put("reno".getBytes(java.nio.charset.StandardCharsets.US_ASCII)).flip());
-    }
     // Unsent pages take no memory of the kernel, so 0 restores the system's limit on them.
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 0L);
     try {

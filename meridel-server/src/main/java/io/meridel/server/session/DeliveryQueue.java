@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * #hasFreeSpace} first. An empty queue always has space, so stalled consumers cannot starve others.
  */
 final class DeliveryQueue {
-  private static final long WINDOW_BYTES = 16 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  private static final long WINDOW_BYTES = 16 << 20;
 
   /** The window while the total is exhausted. */
   private static final long MIN_WINDOW_BYTES = 16 << 10;
 
   /** A reader fills the window once in a cycle, in which a merge delivers up to 10 MiB. */
-  private static final long MAX_WINDOW_BYTES = 32 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
 
   private static final int WINDOWS_PER_TOTAL = 8;
 

@@ -26,7 +26,7 @@ final class StripeWriter {
 
   private static final long INTERVAL_NANOS = 20_000_000;
   private static final long EXCESS_BYTES_BEFORE_OFFER = 64 << 20;
-  private static final long MAX_UNWRITTEN_BYTES = 4 * (int) io.meridel.wire.Exp.get("win", 1) << 20;
+  private static final long MAX_UNWRITTEN_BYTES = 4 << 20;
 
   private final Consumer<ServerFrame> mainOutput;
   private final FrameEncoder encoder;
