@@ -51,6 +51,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [The live path: one publish, thousands of apps, and the fixed cost](live-path.md)
 - [The live path's limits](live-speed.md)
 - [Bulk publishers: towards twice Kafka's rate](bulk-live.md)
+- [Sending batches without a copy](zero-copy-sends.md)
 - [Closed-loop admission](admission.md)
 - [Overload on a disk](overload.md)
 - [Fewer, larger cycles under load](cycle-moderation.md)

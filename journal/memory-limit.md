@@ -30,8 +30,9 @@ that size from the arena of the calling thread and keeps it there. Two arenas le
 | A fixed `MALLOC_MMAP_THRESHOLD_` | Not tried. Each chunk would be faulted in again, which [costs more than receiving into it](bulk-path.md). |
 | **A share of the memory for each limit, fewer and smaller chunks, and two arenas** | Chosen. With 4 GiB for each core and the default heap, the shares bind only the cache's growth. |
 
+Two arenas cost no measurable time on 32 cores: at 750,000 msg/s a message took 32.0 µs with them, as in [two other variants](zero-copy-sends.md#each-option) without a gain. That is one run each, and the load had the setting too.
+
 ## Open
 
-- The effect of two arenas on throughput with many cores is not measured.
 - The queue to a peer is bounded by credit and by 256 MiB, and not by the memory.
 - No run had a real cgroup, whose limit also counts socket buffers, and none had a merge or thousands of clients under a small limit.
