@@ -126,6 +126,7 @@ class ZeroCopySenderTest {
         .getNow();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is returned.
   private ChannelFuture sendBatches(int... lengths) {
     OutboundFrames frames = new OutboundFrames();
     FrameEncoder encoder = new FrameEncoder(channel.alloc());
