@@ -273,9 +273,8 @@ final class FileOutboxStore implements OutboxStore, Closeable {
 
   /** The triggering write is already durable, so a failure here only delays the compaction. */
   private void compactIfDue() {
-    // The slack keeps the copied bytes near a tenth of the appended ones for a client's full
-    // buffer.
-    long slackBytes = Math.min(8 * chargedBytes, MAX_SLACK_BYTES);
+    // The relay waits for the copy, which the slack keeps near 5% of the appended bytes.
+    long slackBytes = Math.min(20 * chargedBytes, MAX_SLACK_BYTES);
     if (file.getLength() < Math.max(minCompactedLength, 2 * chargedBytes + slackBytes)) {
       return;
     }

@@ -7,8 +7,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -24,7 +27,7 @@ import java.util.function.BiConsumer;
  * updated after each sync and so never overstates. An invalid record below that length is damage,
  * and one above it is a write that never returned.
  *
- * <p>It uses no {@code FileChannel}, which the interrupt of an app's thread would close.
+ * <p>It depends on no {@code FileChannel}, which the interrupt of an app's thread would close.
  */
 final class OutboxFile implements Closeable {
   private static final byte[] MAGIC = "meridel-outbox-1".getBytes(StandardCharsets.US_ASCII);
@@ -32,6 +35,10 @@ final class OutboxFile implements Closeable {
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
   private final RandomAccessFile file;
+
+  /** A second descriptor for direct buffers, which {@link #file} would copy twice. */
+  private final FileChannel channel;
+
   private long length = HEADER_BYTES;
 
   /** The range of a record and its length prefix. */
@@ -39,6 +46,12 @@ final class OutboxFile implements Closeable {
 
   OutboxFile(Path path) throws IOException {
     file = new RandomAccessFile(path.toFile(), "rw");
+    try {
+      channel = FileChannel.open(path, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
   }
 
   /**
@@ -128,13 +141,15 @@ final class OutboxFile implements Closeable {
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (file) {
+      channel.close();
+    }
   }
 
   /** Closes a file whose content is no longer needed. */
   void closeQuietly() {
     try {
-      file.close();
+      close();
     } catch (IOException e) {
       System.getLogger(FileOutbox.class.getName())
           .log(System.Logger.Level.DEBUG, "close failed", e);
@@ -173,6 +188,9 @@ final class OutboxFile implements Closeable {
   }
 
   private void writeSections(List<ByteBuffer> sections, long byteCount) throws IOException {
+    if (sections.stream().anyMatch(ByteBuffer::isDirect) && tryWriteDirectly(sections, byteCount)) {
+      return;
+    }
     byte[] chunk = new byte[(int) Math.min(MAX_WRITE_BYTES, byteCount)];
     int filledBytes = 0;
     file.seek(length);
@@ -188,6 +206,20 @@ final class OutboxFile implements Closeable {
       }
     }
     file.write(chunk, 0, filledBytes);
+  }
+
+  /** Returns false if an interrupt has closed {@link #channel}, now or earlier. */
+  private boolean tryWriteDirectly(List<ByteBuffer> sections, long byteCount) throws IOException {
+    ByteBuffer[] views = sections.stream().map(ByteBuffer::duplicate).toArray(ByteBuffer[]::new);
+    try {
+      channel.position(length);
+      for (long writtenBytes = 0; writtenBytes < byteCount; ) {
+        writtenBytes += channel.write(views);
+      }
+      return true;
+    } catch (ClosedChannelException e) {
+      return false;
+    }
   }
 
   private byte[] readBytes(long offset, int byteCount) throws IOException {

@@ -11,11 +11,13 @@ import io.meridel.client.protocol.OutboxState;
 import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.ProducerId;
+import io.meridel.wire.SharedBuffer;
 import io.meridel.wire.client.Token;
 import io.meridel.wire.message.EntryId;
 import io.meridel.wire.message.Header;
 import io.meridel.wire.message.MessageLimits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -149,6 +151,32 @@ class FileOutboxTest {
     }
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void directBuffersAreStoredBeforeDuringAndAfterAnInterrupt() throws IOException {
+    List<String> payloads = List.of("before", "during", "after");
+    try (FileOutbox source = FileOutbox.open(directory.resolve("source"));
+        FileOutbox outbox = FileOutbox.open(file)) {
+      for (String payload : payloads) {
+        source.enqueue(createMessage(payload));
+      }
+      for (OutboxStore.Row row : source.getStore().readRows(1, 3, Integer.MAX_VALUE)) {
+        SharedBuffer block = row.entry().block();
+        ByteBuffer direct = ByteBuffer.allocateDirect(block.size()).put(block.getView()).flip();
+        if (row.position() == 2) {
+          Thread.currentThread().interrupt();
+        }
+        outbox
+            .getStore()
+            .appendEntries(
+                List.of(new OutboxEntry(1, false, Frontier.EMPTY, SharedBuffer.wrap(direct))));
+        assertThat(Thread.interrupted()).isEqualTo(row.position() == 2);
+      }
+    }
+    try (FileOutbox outbox = FileOutbox.open(file)) {
+      assertThat(readPayloads(outbox)).isEqualTo(payloads);
+    }
   }
 
   @Test
