@@ -79,6 +79,18 @@ One run each, on tmpfs and two cores that other work shared. A cycle is the prot
 An earlier run of nearly the same code, under more load, had a cycle of 51 ms at 50 periods. Restart times follow the machine's load: 1.4 s in a quiet minute. The rest of the pinned bytes are mostly checkpoints.
 The checkpoint grows by 0.55 KB for each new stream ([streams](long-absence.md)).
 
+It ran again on a20a609f, with the range fetch and the bulk path, on two less busy cores:
+
+| Periods | Segments | Checkpoint, MB | Heap, MB | Longest cycle, ms | Restart, s | Token entries | Custody and its formula, MB | Pinned, MB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 3,961 | 12.5 | 429 | 16 | 1.6 | 28 | 1.5, 0.8 | 158 |
+| 10 | 8,788 | 12.6 | 463 | 28 | 3.0 | 28 | 8.4, 8.4 | 184 |
+| 50 | 9,466 | 13.0 | 485 | 33 | 3.2 | 27 | 43.6, 41.7 | 224 |
+| 100 | 10,126 | 13.6 | 514 | 36 | 3.3 | 28 | 88.6, 83.8 | 259 |
+
+The restart time follows the segment count. The heap column includes dead space that the parallel collector does not compact. In a second run, histograms of the live objects without filler arrays had 267 MB after 1 period and 273 MB after 50.
+None was taken at 100. With the collector's pauses, the longest cycle took 0.19 s, and 0.7 s in the run with the histograms.
+
 The old version's segments did not grow faster than the new one's here, up to the 50 periods that it ran. Few segments have custody, and third copies dominate both counts. The gain of merging by itself is in
 `ReclaimerTest`: 1,200 segments that each keep a small batch become fewer than 120.
 

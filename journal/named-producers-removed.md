@@ -61,9 +61,24 @@ Numbered messages now share runs. Four more cases of the Paho suite pass, since 
   A node that is paused inside a cycle judged the pause by that cycle's time. And `dev pause` returned before all threads had stopped. Both are fixed.
   With a complete stop, 41 pauses of 0.3.0 and 42 of the fixed server had no late hold. So the second is the likelier cause, which is unproven.
 
+## Size
+
+The two commits of the removal (7f2171ed, a20864fa) changed these main sources:
+
+| Today's modules | Added lines | Deleted lines |
+|---|---|---|
+| protocol, services, core | 468 | 2,227 |
+| storage | 84 | 231 |
+| server, mqtt | 1,129 | 1,382 |
+| wire | 43 | 216 |
+
+So the removal took 1,906 lines, or 3.2%, out of the 58,697 that the first four modules had in 0.3.0. **The core is not smaller for it:** at d8fd6109 they have 71,363, with the range fetch, the bulk path, consumer groups and feature levels.
+
+A later search for what is left found nothing to delete. The seven files that serve names have 523 lines, and stored data needs each, as it does the conditions in other files. The rest is the error for old clients, and the refusal code that servers of 0.3.0 send.
+
 ## Earlier bugs
 
-Each script that reproduced one with names or the old properties was ported. Unless a row says otherwise, it ran once and passed.
+Each script that reproduced one with names or the old properties was ported. Unless a row says otherwise, it ran once and passed. [All scripts](earlier-bug-reproductions.md) ran again later.
 
 | Id | Port | Test in the project |
 |---|---|---|
