@@ -79,7 +79,7 @@ One run each, on tmpfs and two cores that other work shared. A cycle is the prot
 An earlier run of nearly the same code, under more load, had a cycle of 51 ms at 50 periods. Restart times follow the machine's load: 1.4 s in a quiet minute. The rest of the pinned bytes are mostly checkpoints.
 The checkpoint grows by 0.55 KB for each new stream ([streams](long-absence.md)).
 
-It ran again on a20a609f, with the range fetch and the bulk path, on two less busy cores:
+It ran again on ba15cbe0, with the range fetch and the bulk path, on two less busy cores:
 
 | Periods | Segments | Checkpoint, MB | Heap, MB | Longest cycle, ms | Restart, s | Token entries | Custody and its formula, MB | Pinned, MB |
 |---|---|---|---|---|---|---|---|---|

@@ -5,7 +5,7 @@ On 0.3.0, 99 passed, two failed, and four no longer reached their trigger.
 
 **Now 98 pass, six are retired, and one fails.** The failure is [history-1](bugs/history-1-alternating-qos.md), as on 0.3.0: a QoS 2 subscriber got 110 of 300 msg/s when QoS levels alternated. None is a regression.
 
-The eight cases about time and operator-8 ran alone on 4 cores, on a20a609f with the fixes of backlogfix-1 and K4. The others ran at d8fd6109, up to three at a time. Each ran once after its port, and without its control.
+The eight cases about time and operator-8 ran alone on 4 cores, on ba15cbe0 with the fixes of backlogfix-1 and K4. The others ran at d8fd6109, up to three at a time. Each ran once after its port, and without its control.
 
 ## Ported
 
