@@ -67,6 +67,18 @@ The second row changed three things at once, and their shares were not measured.
 On 32 idle cores, with the outbox and two servers on one ext4 disk, three runs of `OutboxRun` measured 4 s each after a warm-up. At 2 KiB they reached 69, 72 and 74% of 348,000 to 392,000 messages a second,
 and at 100 bytes 74, 75 and 75% of 5.3 to 5.8 million. That disk takes synced writes of 4 MiB at 1.5 GB/s into new blocks, and at 2.4 GB/s into existing ones.
 
+At 6115d86b the plain client had reached 387,000 to 438,000 at 2 KiB, and the outbox 60 to 71% of that in nine rounds (median 65%). At 100 bytes it had 68 to 79%. Both sizes ended near 570 MB/s, so the relay's write was the limit.
+A loop that wrote and synced 4 MiB at a time, three times each on a busy disk, compared the options:
+
+| Write | CPU time, ms | Verdict |
+|---|---|---|
+| `RandomAccessFile`, which copies a direct buffer twice | 3.8 to 4.3 | Before |
+| A `FileChannel` | 2.5 to 2.9 | Chosen. It is a second descriptor, and the first takes over if an interrupt closes it. |
+| The same, with the first half synced by another thread | 2.5 to 2.9 | The wait for the sync did not fall. |
+| The same, into the blocks of a reused file | 1.5 to 1.7 | It needs a new format, and keeps a spare file. |
+
+The file is also rewritten at 22 times its pending bytes in place of 10, since the relay waits for that copy.
+
 ## Evidence
 
 `bin/simulate --outbox` runs the production relay. Each of eight deliberate faults failed a seed: continuing a stored id, omitting the last outcome, the
