@@ -303,7 +303,8 @@ final class PathSelector {
         site, _ -> new LinkWindow(context, links, site, limits.getLimit(site)));
   }
 
-  private String findSite(HolderPath path) {
+  /** Returns the site from which the batches of {@code path} enter this one, or this site. */
+  String findSite(HolderPath path) {
     ServerInfo upstream =
         path.isThroughSitePeer() ? links.getRoster().find(path.hops().getFirst()) : null;
     return (upstream == null ? path.peer().getInfo() : upstream).site();

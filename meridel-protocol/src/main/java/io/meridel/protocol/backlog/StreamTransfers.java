@@ -301,7 +301,8 @@ final class StreamTransfers {
                 + peer.getInfo().name()
                 + " is late");
         LatenessDetector detector = services.selector().getDetector(request.choice);
-        fail(request, detector.isPathSlow(request, slackMicros));
+        fail(
+            request, detector.isPathSlow(request, slackMicros) || isSiteSlow(request, slackMicros));
       } else if (request.choice.isDelegated()
           && services
               .selector()
@@ -383,7 +384,7 @@ final class StreamTransfers {
     boolean blocking = starving && findFirstAwaited(request) == blockingSequence;
     LatenessDetector detector = services.selector().getDetector(request.choice);
     return (pathFailed && request.statistics.hasFailedRepeatedly())
-        || (blocking && mayWaitInCycle(request, slackMicros))
+        || (blocking && (mayWaitInCycle(request, slackMicros) || isSiteSlow(request, slackMicros)))
         || ((pathFailed || blocking) && detector.isLate(request, context.getNow(), slackMicros))
         || (blocking
             && detector.isStalled(
@@ -399,6 +400,19 @@ final class StreamTransfers {
         && request.demanded
         && context.getAge(Math.max(unblockedAt, request.sentAt))
             > Timing.REQUEST_TIMEOUT_MICROS + slackMicros;
+  }
+
+  /**
+   * Returns whether a holder has timed out, and another site has the range. A request is overtaken
+   * only by those to the same site, which may all wait for one server.
+   */
+  private boolean isSiteSlow(OpenRequest request, long slackMicros) {
+    return request.choice.role() == Role.HOLDER
+        && context.getAge(request.sentAt) > Timing.REQUEST_TIMEOUT_MICROS + slackMicros
+        && holders.listHolders(findFirstAwaited(request)).stream()
+            .anyMatch(
+                holder ->
+                    !services.selector().findSite(holder.path()).equals(request.choice.site()));
   }
 
   private void fail(OpenRequest request, boolean slowPath) {

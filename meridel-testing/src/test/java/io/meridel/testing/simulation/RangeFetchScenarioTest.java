@@ -97,6 +97,34 @@ class RangeFetchScenarioTest {
     scenario.finish();
   }
 
+  @Test
+  void requestThatStaysPendingAtOneSiteGoesToAnother() {
+    Scenario scenario = new Scenario(3, 1);
+    SimulatedServer receiver = scenario.getServer("site3-1");
+    Runnable heal = scenario.isolate(List.of(receiver));
+    SentMessage message =
+        scenario.publishAndWait(scenario.simulation.addClient(scenario.getServer("site1-1")));
+    scenario.runFor(3 * SECOND);
+    List<SimulatedServer> slowHolders = new ArrayList<>();
+    scenario.network.dropFrames(
+        (holder, frame) -> {
+          if (!(frame instanceof RangeFrame.Request request)
+              || !(slowHolders.isEmpty() || slowHolders.contains(holder))) {
+            return false;
+          }
+          slowHolders.add(holder);
+          RangeFrame pending = new RangeFrame.Pending(List.of(request.requestId()));
+          scenario.simulation.repeat(
+              () -> SECOND / 2, () -> Scenario.injectFrame(holder, receiver, pending));
+          return true;
+        });
+
+    heal.run();
+
+    scenario.waitForDelivery(message, List.of(receiver), 8 * SECOND);
+    assertThat(slowHolders).isNotEmpty();
+  }
+
   /** Each chunk has a second custodian, and each piece a second owner. */
   @ParameterizedTest
   @CsvSource({"site1-1, site2-1", "site1-2, site2-3"})
