@@ -235,14 +235,14 @@ For the first 40 s of the even split's merge, site10 and site12 in turn reported
 That congestion was real: up to 29% of the messages of single publishers in those sites were over 1 s late everywhere. Both sites had hosts that lost a quarter to a third of their time, and we did not trace through which role these delayed the others.
 Afterwards the view delivered 200,000 to 240,000 msg/s at a p99 of 650 to 870 ms, which alone would have taken about twice the limit.
 
-So on these hosts the two goals exclude each other. The rate that keeps the worst site near 1 s is barely that of twice the limit, and the minimum rate alone [left a tenth of the servers over 1 s](#160-machines-the-targets-of-the-rate).
+So on these hosts the two goals exclude each other. The rate that keeps the worst site near 1 s is barely that of twice the limit, and the minimum rate alone [left 5 to 7 of 76 servers over 1 s](#160-machines-the-targets-of-the-rate).
 The cap of the target, which we added for this run, raised each congestion by up to 59 points. It probably cost time and gained latency; no run separates that. We kept it, since users are promised the latency, and a merge of 10 minutes.
 
 **The tail.**
 
 | Servers | Converged | Cause |
 |---|---|---|
-| The hot site, in the second merge | 117 to 122 s | It had the larger growth to catch up with, and its hosts run half of all publishers. They were 13 to 25% idle. |
+| The hot site, in the second merge | 117 to 122 s | Its hosts also publish half of the load. The last of them were only 13 to 25% idle. |
 | site2-10, site13-17 | Still gaining over 200,000 msg/s at the end | The hypervisor withheld a third of their time or more. |
 | site14-1 | **Never** | A fault of the product. After its restart its protocol thread was full at 25,000 msg/s, on a host that was half idle, and later took 7 s for a cycle. |
 | site2-22 | Never | Its host measured 60,000 msg/s. At the end it also waited for a request at site14-1. |
