@@ -95,6 +95,9 @@ Never waiting would be simpler. We kept the wait since a site whose link carries
 That is the price of the lower ceiling: with the higher one, a simulated subscriber that resumed was overrun. The third case also starts at 75 MB/s, as a loaded view does, and not at 50.
 The new case of a host that pauses measured a lag of 820 ms for a first guess of 800, and has the goal of 1 s as its limit. `BacklogDemandTest` replaces `StreamGrantTest`.
 
+**A later check** restored the third case: with the old test's 320 members, 200 ms of feedback and 50 MB/s, the controller meets 0.3. The case with 520 ms stays beside it.
+**The first two are still weaker,** at 0.8 and 0.88, just below what they measure. A slow-start gain of 1 and an unproven share of 1.1 meet both old limits in this test. They were not adopted, since no scenario or machine has run them.
+
 ## The railway benchmark
 
 `bin/benchmark merge --railway --generate --messages 20000000` on 32 cores. **The change gains nothing here.** The first run on a fresh machine is much slower, and the slow runs that had suggested a slow ramp were probably such.

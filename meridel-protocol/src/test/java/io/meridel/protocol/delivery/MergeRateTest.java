@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The step response with one subscriber, an endless backlog, and a load that is reported late. */
 final class MergeRateTest {
@@ -64,7 +66,7 @@ final class MergeRateTest {
   @Test
   void growsAThousandfoldInAboutOneSecondWhileTheSubscriberIsIdle() {
     runSeconds(1, 1e12);
-    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.75);
+    assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.8);
     assertThat(runSeconds(1, 3.6e9).utilization()).isGreaterThan(0.95);
   }
 
@@ -79,18 +81,20 @@ final class MergeRateTest {
     }
     congestingRate = Double.POSITIVE_INFINITY;
     runSeconds(1, CAPACITY);
-    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.85);
+    assertThat(runSeconds(1, CAPACITY).utilization()).isGreaterThan(0.88);
   }
 
-  @Test
-  void largeViewReachesItsTargetCongestionWithoutThrottlingLiveTraffic() {
-    startMerge(160, 520, CAPACITY / 20);
+  @ParameterizedTest
+  @CsvSource({"320, 200, 50e6, 0.3", "160, 520, 75e6, 0.28"})
+  void largeViewReachesItsTargetCongestionWithoutThrottlingLiveTraffic(
+      int memberCount, long feedbackMillis, double liveWorkPerSecond, double minCongestionRatio) {
+    startMerge(memberCount, feedbackMillis, liveWorkPerSecond);
     fixedCongestionRatio = 0.2;
     // Admission would throttle at 0.8 of this, and the target is at 0.4.
     congestingRate = CAPACITY / 4;
     for (int second = 0; second < 20; second++) {
       assertThat(runSeconds(1, CAPACITY).utilization() * 4)
-          .isBetween(second < 10 ? 0.02 : 0.25, 0.6);
+          .isBetween(second < 10 ? 0.02 : minCongestionRatio, 0.6);
     }
   }
 
