@@ -42,9 +42,10 @@ Each Java test method of 68185318 was compared with that of 9f828459. The three 
 
 | Test | Change | Verdict |
 |---|---|---|
-| `MergeRateTest` | [Three limits were lowered](one-rate-for-a-view.md#tests-that-became-weaker) | **Less strict** |
-| `RollingUpgradeTest`, which is new | Since 41f7dcea only the timed run drains servers and requires that no send is refused | **Less strict** |
+| `MergeRateTest` | [Three limits were lowered](one-rate-for-a-view.md#tests-that-became-weaker) | **Less strict.** One has since been restored. |
+| `RollingUpgradeTest`, which is new | Since 41f7dcea only the timed run drains servers and requires that no send is refused | **Less strict.** Since restored: every run does both. |
 | `StreamGrantTest` | Deleted with its class | Ported as `BacklogDemandTest` |
 | `RouteDelayProbeTest` | Deleted with its class | `PathDelaysTest` covers the replacement |
 | `DurableStartScenarioTest`, `CycleModeratorTest` | They expect `CONFLICT` for the older client, and longer intervals | Intended behaviour, as exact as before |
 | `MarkTableTest`, `DelayBoundScenarioTest` | Each checkpoint is compared, and an expected failure now passes | Stricter |
+| `NativeProtocolTest`, at 69ae3bd6 | It opens the socket over the limit after the others are accepted | As strict. It keeps both assertions, and checks the count again afterwards. |

@@ -64,7 +64,7 @@ Lateness is relative to the other requests of the same link, so a slow link caus
   `SlowHostScenarioTest`, 1.06 to 1.34 became 0.94 to 1.21. Two usual latencies in place of three gained nothing.
 - An owner sends each arrival to its whole site. Without a limit for each cycle, and with larger requests, the simulated live p99 of that test was 250 to 440 ms.
   With both it is 80 to 380 ms, against 60 to 160 ms with the trees. The simulator charges each byte to the protocol thread, which real servers do not.
-- On 320 machines a request stayed open for 47 s at a holder whose cycles took 7 s, although 10 others were known. It was the only path to its site, so nothing overtook the request.
+- On 320 machines a request stayed open for 47 s at a holder whose cycles took 7 s, although 10 others were known. Only a request to the same site can overtake one, and those cycles also inflated the round trip in its timeouts.
   A blocking request that is 5 s old is now late if another site has the range. That has run only in the simulator.
 
 ## Short merges carried half of their bytes twice

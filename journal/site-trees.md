@@ -85,6 +85,18 @@ Simulated, a server of a site of two returns after 10 s at 1 MB/s, and its peer 
 
 The middle version still gave the slow peer some requests, and delivery waited for each. The bypassed bytes cross the wide area a second time.
 
+## Kills on real processes
+
+Site 1 has 4 servers and logs of 96 MiB, and stores 98 MB while it is alone. Three sites of two then fetch that over links of 10 MB/s, so the limit is 9.8 s. Each row is one run at e3ee7729 on 4 shared cores, with no live load and no subscribers.
+The kills come after about a quarter of the merge.
+
+| Killed, and for how long | The other receivers have all, s | Their longest pause, s | The restarted receivers have all, s |
+|---|---|---|---|
+| None | 11.6 | 0.7 | |
+| site1-1, 6 s | 11.9 | 0.6 | |
+| site2-1, 6 s | 12.4 | 1.4 | 17.7 |
+| site1-3, site3-1 and site4-2, 12 s | 10.9 | 0.8 | 24.0 |
+
 ## Open
 
 - Where all sites are small, a site of one server sends two whole copies of a stream in which it is a parent. In a site of two, one server can own nearly all pieces, and then sends three, as in the third row.
