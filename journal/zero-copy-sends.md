@@ -9,7 +9,7 @@ In a profile of the whole machine the kernel's copies took 32% of the busy time:
 ## Each option
 
 All runs had 32 cores of Zen 3 whose kernel defaults to BBR, logs on tmpfs, and a fixed offered rate for 22 s. Each row is one run, and each block another virtual machine. Time is that of the servers and the load together.
-Commit EXPERIMENT has the switches of the last block. In the first two, the buffers were released too early, which only measures.
+Commit 69525706 has the switches of the last block. In the first two, the buffers were released too early, which only measures.
 
 | Offered, thousand msg/s | Variant | Carried | µs a message | p99, ms |
 |---|---|---|---|---|
@@ -39,7 +39,8 @@ A loop of plain sockets had suggested `SO_RCVLOWAT`, which saved a fifth there. 
 The kernel reads those pages after the call has returned, and reports nothing. On one host it reads them until the receiver has, so TCP's acknowledgement proves nothing either. `MSG_ZEROCOPY` has a report, but copies on loopback.
 
 - The receiver sends a **receipt** for each MiB of large batches, and the sender keeps each buffer until then. The first receipt turns the mode on, so old clients and quiet connections get copies and need no pipe.
-- A close releases the buffers, and a receiver on the same host may still have their pages in its queue. The first 16 bytes of a batch, which hold both checksums, are therefore copied. The receiver rejects reused memory like any damage, even if it holds another
+- After a close, a receiver on the same host may still have the pages in its queue. We first released them at once, and took that case for rare. But a server that was paused for 6 s under load read reused memory in two runs of two. So they are now kept for a minute.
+- For longer pauses, the first 16 bytes of a batch, which hold both checksums, are copied. The receiver then rejects reused memory like any damage, as it did in those runs, even if it holds another
   valid batch. Forwarded runs have no checksum, and are always copied.
 - Unconfirmed buffers take at most an eighth of the heap's size in all. Beyond that, or where a sandbox forbids `vmsplice`, the connection copies.
 
@@ -47,5 +48,6 @@ The kernel reads those pages after the call has returned, and reports nothing. O
 
 ## Open
 
+- After a pause of over a minute, a server can log a checksum mismatch for a connection that its peer on the same host has closed.
 - On separate machines nothing of this is measured.
 - Linux defaults to CUBIC, which does not pace. Neither system was measured on such a host.

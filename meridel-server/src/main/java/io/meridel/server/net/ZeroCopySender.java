@@ -12,6 +12,9 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * journal/zero-copy-sends.md.
  *
  * <p>The kernel reads a batch's memory after the write has returned, so the buffer is retained
- * until a receipt covers it. A close releases it at once. A receiver on the same host can then
- * still read the reused memory, and rejects it, because the batch's checksums were copied.
+ * until a receipt covers it, or for a minute after a close. A receiver on the same host that pauses
+ * for longer can read reused memory, and rejects it, because the batch's checksums were copied.
  */
 public final class ZeroCopySender {
   private static final Logger LOG = LoggerFactory.getLogger("net");
@@ -34,6 +37,9 @@ public final class ZeroCopySender {
   private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private static final AtomicLong RETAINED_BYTES = new AtomicLong();
+
+  private static final Executor DELAYED_RELEASER =
+      CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES);
 
   private final Channel channel;
   private final Queue<Unconfirmed> unconfirmed = new ArrayDeque<>();
@@ -96,7 +102,9 @@ public final class ZeroCopySender {
           .addListener(
               _ -> {
                 pipe = null;
-                releaseBatches(sentBytes);
+                if (!unconfirmed.isEmpty()) {
+                  DELAYED_RELEASER.execute(() -> releaseBatches(Long.MAX_VALUE));
+                }
                 opened.close();
               });
     } catch (IOException e) {
@@ -104,7 +112,8 @@ public final class ZeroCopySender {
     }
   }
 
-  private void releaseBatches(long endOffset) {
+  /** Any thread may call this once the channel is closed. */
+  synchronized void releaseBatches(long endOffset) {
     while (!unconfirmed.isEmpty() && unconfirmed.element().endOffset() <= endOffset) {
       ByteBuf batch = unconfirmed.remove().batch();
       RETAINED_BYTES.addAndGet(-batch.readableBytes());

@@ -59,6 +59,7 @@ class ZeroCopySenderTest {
   void disconnect() throws IOException {
     receiver.close();
     threads.close();
+    ZeroCopySender.getSender(channel).releaseBatches(Long.MAX_VALUE);
     assertThat(buffers).allMatch(ByteBuf::release);
   }
 
@@ -90,6 +91,8 @@ class ZeroCopySenderTest {
     assertThat(receiveBatch().header().firstSequence()).isEqualTo(1);
     sendBatches(LARGE_BYTES).syncUninterruptibly();
     channel.close().syncUninterruptibly();
+    assertThat(listReferenceCounts()).containsExactly(1, 2);
+    ZeroCopySender.getSender(channel).releaseBatches(Long.MAX_VALUE);
     assertThat(listReferenceCounts()).containsOnly(1);
 
     // The first batch is valid, and has the same length.
