@@ -1,6 +1,6 @@
 # A small log exceeds its budget while it takes backlog
 
-**Open.** Three of about 3,800 fresh seeds failed P9, by 7 to 21 KB of 2 MiB. Each log had bulk segments. The cause was not traced, and nor was whether the excess grows with the budget.
+**Open.** Three of about 3,800 fresh seeds failed P9, by 7 to 21 KB of 2 MiB. Each log had compacted segments, and its server was catching up. The cause was not traced, and nor was whether the excess grows with the budget.
 
 | Commit | Arguments of `bin/simulate` |
 |---|---|
