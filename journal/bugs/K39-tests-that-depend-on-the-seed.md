@@ -30,3 +30,5 @@ These pass at their own seed. None of their failures lost or misordered a messag
 
 `SeedVariationScenarioTest` has an expected failure for each, which searches for a failing seed. At a further one of the 24 seeds, the last test
 passed with its rule disabled, where it requires a violation.
+
+`--full-logs --seed 910161` at d8fd6109 also misses the 30 s. A server that was alone in its view merged at 14 KiB/s for 15 s, at a congestion of 295%, after it had resent unacknowledged runs. It then waited for the search for a damaged batch, which takes 10 s.
