@@ -39,8 +39,7 @@ public final class FileOutbox extends Outbox {
 
   @Override
   public void enqueue(OutgoingMessage message) throws IOException {
-    appendMessage(message);
-    notifyPipeline();
+    runEnqueue(() -> appendMessage(message));
   }
 
   private synchronized void appendMessage(OutgoingMessage message) throws IOException {

@@ -50,17 +50,16 @@ public final class JdbcOutbox extends Outbox {
    */
   public void enqueue(Connection connection, OutgoingMessage message) throws SQLException {
     if (connection.getAutoCommit()) {
-      store.runCall(own -> insertMessage(own, message), /* transactional= */ true);
+      runEnqueue(
+          () -> store.runCall(own -> insertMessage(own, message), /* transactional= */ true));
     } else {
-      insertMessage(connection, message);
+      runEnqueue(() -> insertMessage(connection, message));
     }
-    notifyPipeline();
   }
 
   @Override
   public void enqueue(OutgoingMessage message) throws IOException {
-    store.runTransaction(connection -> insertMessage(connection, message));
-    notifyPipeline();
+    runEnqueue(() -> store.runTransaction(connection -> insertMessage(connection, message)));
   }
 
   private long insertMessage(Connection connection, OutgoingMessage message) throws SQLException {

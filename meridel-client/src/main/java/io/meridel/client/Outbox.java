@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +72,25 @@ public abstract sealed class Outbox implements Closeable permits FileOutbox, Jdb
     pipeline.compareAndSet(attached, null);
   }
 
-  final void notifyPipeline() {
+  /**
+   * Runs {@code write}, which adds an entry of the app. The relay can find the entry before the
+   * write returns, so it learns first which server's deliveries the entry must follow.
+   */
+  final <E extends Exception> void runEnqueue(EntryWrite<E> write) throws E {
+    notifyPipeline(OutboxPipeline::onEnqueuing);
+    write.run();
+    notifyPipeline(OutboxPipeline::onEnqueued);
+  }
+
+  private void notifyPipeline(Consumer<OutboxPipeline> notification) {
     OutboxPipeline attached = pipeline.get();
     if (attached != null) {
-      attached.onEnqueued();
+      notification.accept(attached);
     }
+  }
+
+  interface EntryWrite<E extends Exception> {
+    void run() throws E;
   }
 
   /** An entry, and the cluster of its token, which is 0 for an empty one. */

@@ -125,10 +125,14 @@ final class OutboxPipeline extends RunSender<OutboxEntry> {
     return limits;
   }
 
+  void onEnqueuing() {
+    runLocked(relay::onEnqueuing);
+  }
+
   void onEnqueued() {
     runLocked(
         () -> {
-          relay.onEnqueued();
+          relay.requestSnapshot();
           taskDue.signal();
         });
   }

@@ -3,6 +3,7 @@ package io.meridel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.meridel.client.protocol.OutboxStore;
 import io.meridel.wire.FirstCopy;
 import io.meridel.wire.Frontier;
 import io.meridel.wire.RefusalReason;
@@ -18,6 +19,7 @@ import io.meridel.wire.message.MessageLimits;
 import io.meridel.wire.message.MessageReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PublishingTest {
@@ -293,6 +296,31 @@ class PublishingTest {
             .isEqualTo(Frontier.of(1, 5));
         target.closeConnection();
       }
+      client.close(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void entryThatTheRelayFindsDuringItsEnqueueFollowsTheFirstServer(@TempDir Path directory)
+      throws Exception {
+    try (FileOutbox outbox = FileOutbox.open(directory.resolve("outbox"));
+        MeridelClient client =
+            MeridelClient.connect(
+                new ClientOptions(server.getAddress() + "," + standby.getAddress())
+                    .setOutbox(outbox))) {
+      OutboxStore store = outbox.getStore();
+      OutgoingMessage release = OutgoingMessage.createDeletion("hold");
+      outbox.runEnqueue(
+          () -> {
+            store.appendEntries(
+                List.of(outbox.createEntry(release, store.readSnapshot().context()).entry()));
+            server.takeFrame(ClientFrame.GetCurrentFrontier.class);
+          });
+
+      server.closeConnection();
+
+      assertThat(standby.takeFrame(ClientFrame.GetCurrentFrontier.class).firstServer().ids())
+          .hasSize(1);
       client.close(Duration.ZERO);
     }
   }

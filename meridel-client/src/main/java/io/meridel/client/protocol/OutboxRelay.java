@@ -181,12 +181,11 @@ public final class OutboxRelay {
     submissions.releaseEntries(all, producerState.getContact().getFrontier());
   }
 
-  /** Records that this client's app has added an entry itself, which may commit later. */
-  public void onEnqueued() {
+  /** Records that this client's app is about to add an entry itself, which may commit later. */
+  public void onEnqueuing() {
     if (active) {
       dependencies.addContact(producerState.getContact());
     }
-    requestSnapshot();
   }
 
   /** Reads the store next, and then at doubling intervals. */

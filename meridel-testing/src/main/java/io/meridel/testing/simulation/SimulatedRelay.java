@@ -106,7 +106,8 @@ final class SimulatedRelay {
   }
 
   void onEnqueued() {
-    relay.onEnqueued();
+    relay.onEnqueuing();
+    relay.requestSnapshot();
   }
 
   /** Requires that order if this connection also makes the message's first transmission. */
