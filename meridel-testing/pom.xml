@@ -10,7 +10,8 @@
   <description>The simulator and the process-level fault tests</description>
 
   <properties>
-    <meridel.testJvmOptions>-XX:+UseParallelGC -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
+    <meridel.testHeapPercent>25</meridel.testHeapPercent>
+    <meridel.testJvmOptions>-XX:MaxRAMPercentage=${meridel.testHeapPercent} -XX:+UseParallelGC -XX:MaxInlineLevel=4 -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</meridel.testJvmOptions>
   </properties>
 
   <dependencies>
