@@ -4,6 +4,7 @@ import io.meridel.storage.SegmentSummary.Index;
 import io.meridel.wire.Codec;
 import io.meridel.wire.Ids;
 import io.meridel.wire.SharedBuffer;
+import io.meridel.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -128,8 +129,11 @@ record IndexFiles(BlockFiles blocks, long serverId) {
     List<BlockReference> references = new ArrayList<>(directory.blocks());
     List<ByteBuffer> encoded = new ArrayList<>();
     long offset = index.fileBytes();
+    WireWriter writer = new WireWriter();
     for (SegmentContent part : splitIntoBlocks(content)) {
-      encoded.add(blocks.encodeBlock(name, offset, ByteBuffer.wrap(CONTENT_CODEC.encode(part))));
+      writer.clear();
+      CONTENT_CODEC.write(writer, part);
+      encoded.add(blocks.encodeBlock(name, offset, writer.getView()));
       references.add(new BlockReference(computeRange(part), offset, encoded.getLast().limit()));
       offset += encoded.getLast().limit();
     }

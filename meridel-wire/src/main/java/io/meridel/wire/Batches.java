@@ -21,13 +21,14 @@ public final class Batches {
   private final int start;
   private final int end;
 
-  /** What all slices share. The arrays of numbers have one more element than there are batches. */
+  /** What all slices share. The positions and offsets have one more element than there are batches. */
   private static final class Table {
     final long stream;
     final Batch[] batches;
     final BatchHeader[] headers;
     final long[] firstSequences;
     final int[] byteOffsets;
+    final int[] controlRecordCounts;
 
     /** The bytes of all batches, if they are adjacent in one buffer. */
     final @Nullable SharedBuffer joinedBytes;
@@ -44,6 +45,7 @@ public final class Batches {
       headers = new BatchHeader[batches.length];
       firstSequences = new long[batches.length + 1];
       byteOffsets = new int[batches.length + 1];
+      controlRecordCounts = new int[batches.length];
       stream = batches[0].header().stream();
       firstSequences[0] = batches[0].header().firstSequence();
       for (int index = 0; index < batches.length; index++) {
@@ -58,6 +60,7 @@ public final class Batches {
                       firstSequences[index] - 1));
         }
         headers[index] = header;
+        controlRecordCounts[index] = header.controlRecords().size();
         firstSequences[index + 1] = header.computeLastSequence() + 1;
         byteOffsets[index + 1] = byteOffsets[index] + batches[index].bytes().size();
       }
@@ -141,6 +144,10 @@ public final class Batches {
   public int getLength(int index) {
     int tableIndex = toTableIndex(index);
     return table.byteOffsets[tableIndex + 1] - table.byteOffsets[tableIndex];
+  }
+
+  public int countControlRecords(int index) {
+    return table.controlRecordCounts[toTableIndex(index)];
   }
 
   /** Returns the size of all batches. */

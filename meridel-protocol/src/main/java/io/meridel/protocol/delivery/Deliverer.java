@@ -105,6 +105,7 @@ public final class Deliverer {
               batches.getFirstSequence(index),
               batches.getLastSequence(index),
               batches.getLength(index),
+              batches.countControlRecords(index),
               context.getNow(),
               backlog));
     }

@@ -32,6 +32,7 @@ final class HeldQueue {
       long firstSequence,
       long lastSequence,
       int length,
+      int controlRecordCount,
       long receivedAt,
       boolean backlog) {}
 
@@ -121,7 +122,7 @@ final class HeldQueue {
         - stream.getDeliveryAppended()
         - Stream.concat(entries.stream(), tailEntries.stream())
             .filter(entry -> entry.lastSequence() > stream.getDeliveryAppended())
-            .mapToLong(entry -> entry.header().controlRecords().size())
+            .mapToLong(Entry::controlRecordCount)
             .sum();
   }
 
@@ -232,6 +233,7 @@ final class HeldQueue {
                       location.firstSequence(),
                       location.lastSequence(),
                       location.length(),
+                      headers.get(index).controlRecords().size(),
                       0,
                       true));
             }

@@ -92,7 +92,7 @@ class HeldQueueTest {
       streams.advanceReceived(stream, sequence);
       queue.add(
           new HeldQueue.Entry(
-              createHeader(sequence), null, sequence, sequence, BATCH_BYTES, 1, false));
+              createHeader(sequence), null, sequence, sequence, BATCH_BYTES, 0, 1, false));
     }
   }
 

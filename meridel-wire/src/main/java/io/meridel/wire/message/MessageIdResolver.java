@@ -1,28 +1,30 @@
 package io.meridel.wire.message;
 
 import io.meridel.wire.MalformedDataException;
+import io.meridel.wire.ProducerId;
 import io.meridel.wire.ProducerRun;
+import io.meridel.wire.ProducerRuns;
 import java.util.List;
 
 /** Maps ascending message indexes to ids, through the producer runs of a batch. */
 public final class MessageIdResolver {
-  private final List<ProducerRun> runs;
-  private int runIndex;
-  private long runStartIndex;
+  private final ProducerRuns.Cursor run;
+  private long runEndIndex;
 
   public MessageIdResolver(List<ProducerRun> runs) {
-    this.runs = runs;
+    this.run = ProducerRuns.copyOf(runs).createCursor();
   }
 
   /** Returns the id of the message at {@code index}, which is not below that of the last call. */
   public MessageId resolveId(int index) {
-    for (; runIndex < runs.size(); runIndex++) {
-      ProducerRun run = runs.get(runIndex);
-      if (index - runStartIndex < run.count()) {
-        return new MessageId(run.producer(), run.firstSequence() + index - runStartIndex);
+    while (index >= runEndIndex) {
+      if (!run.advance()) {
+        throw new MalformedDataException("producer runs end before message " + index);
       }
-      runStartIndex += run.count();
+      runEndIndex += run.getCount();
     }
-    throw new MalformedDataException("producer runs end before message " + index);
+    return new MessageId(
+        new ProducerId(run.getProducerHigh(), run.getProducerLow()),
+        run.getFirstSequence() + run.getCount() - (runEndIndex - index));
   }
 }
