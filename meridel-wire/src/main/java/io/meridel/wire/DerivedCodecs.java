@@ -112,21 +112,16 @@ final class DerivedCodecs {
 
   private static <T> Codec<Object> create(
       Class<T> type, BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder) {
-    return new FunctionCodec<>(type, encoder, decoder);
-  }
+    return new Codec<>() {
+      @Override
+      public void write(WireWriter writer, Object value) {
+        encoder.accept(writer, type.cast(value));
+      }
 
-  /** A record, whose fields the compiler treats as constants. */
-  private record FunctionCodec<T>(
-      Class<T> type, BiConsumer<WireWriter, T> encoder, Function<WireReader, T> decoder)
-      implements Codec<Object> {
-    @Override
-    public void write(WireWriter writer, Object value) {
-      encoder.accept(writer, type.cast(value));
-    }
-
-    @Override
-    public Object read(WireReader reader) {
-      return decoder.apply(reader);
-    }
+      @Override
+      public Object read(WireReader reader) {
+        return decoder.apply(reader);
+      }
+    };
   }
 }

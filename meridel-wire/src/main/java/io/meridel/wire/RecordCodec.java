@@ -1,8 +1,5 @@
 package io.meridel.wire;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -10,7 +7,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes a record as its components in declaration order. */
 final class RecordCodec implements Codec<Object> {
@@ -20,12 +16,6 @@ final class RecordCodec implements Codec<Object> {
 
   /** The number of components before the first {@link Appended} one. */
   private final int requiredCount;
-
-  /**
-   * Writes all components. The JVM compiles a frequently used handle into one method, with the
-   * accessors and the codecs inlined. It is built on first use, since most types are rare.
-   */
-  private @Nullable MethodHandle componentWriter;
 
   RecordCodec(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
@@ -53,32 +43,12 @@ final class RecordCodec implements Codec<Object> {
   @Override
   public void write(WireWriter writer, Object value) {
     try {
-      MethodHandle handle = componentWriter;
-      if (handle == null) {
-        handle = createComponentWriter();
-        componentWriter = handle;
+      for (int index = 0; index < codecs.size(); index++) {
+        codecs.get(index).write(writer, accessors.get(index).invoke(value));
       }
-      handle.invokeExact(writer, value);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
+    } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read the components of " + value.getClass(), e);
     }
-  }
-
-  private MethodHandle createComponentWriter() throws ReflectiveOperationException {
-    MethodHandles.Lookup lookup = MethodHandles.lookup();
-    MethodType type = MethodType.methodType(void.class, WireWriter.class, Object.class);
-    MethodHandle write = lookup.findVirtual(Codec.class, "write", type);
-    MethodHandle result = MethodHandles.empty(type);
-    for (int index = codecs.size() - 1; index >= 0; index--) {
-      MethodHandle accessor =
-          lookup.unreflect(accessors.get(index)).asType(MethodType.genericMethodType(1));
-      result =
-          MethodHandles.foldArguments(
-              result, MethodHandles.filterArguments(write.bindTo(codecs.get(index)), 1, accessor));
-    }
-    return result;
   }
 
   @Override
