@@ -100,7 +100,9 @@ final class StreamWriter {
     this.rollPolicy = new RollPolicy(streams, context.getRandom());
     this.sealInterval =
         new SealInterval(
-            sideStream, id -> streams.get(id).getSite().equals(context.getSelf().site()));
+            sideStream,
+            id -> view.contains(streams.get(id).getSequencer()),
+            id -> streams.get(id).getSite().equals(context.getSelf().site()));
     this.tracker = createTracker();
   }
 
