@@ -209,6 +209,14 @@ public final class MergeCommand implements Callable<Integer> {
   List<String> serversWithoutClients = new ArrayList<>();
 
   @Option(
+      names = "--receiver-cores",
+      paramLabel = "N",
+      description =
+          "Give each server of the second side N cores of its own. Default: all processes share"
+              + " all cores.")
+  int receiverCoreCount;
+
+  @Option(
       names = "--flap",
       description = "After the heal, keep the links up for only 3 of every 5 s.")
   boolean flapping;
@@ -413,6 +421,7 @@ public final class MergeCommand implements Callable<Integer> {
         links,
         slowMember,
         slowSubscriberRates,
-        flapping);
+        flapping,
+        receiverCoreCount);
   }
 }

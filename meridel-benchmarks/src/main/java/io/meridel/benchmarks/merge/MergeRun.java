@@ -3,6 +3,7 @@ package io.meridel.benchmarks.merge;
 import io.meridel.benchmarks.RunningCluster;
 import io.meridel.command.CommandException;
 import io.meridel.command.Polling;
+import io.meridel.devcluster.CoreAssignment;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.NetworkFaults;
 import io.meridel.loadgen.MeridelDriver;
@@ -84,6 +85,7 @@ final class MergeRun {
       long warmupCount = warmUp();
       cluster.changeNetwork(this::splitNetwork);
       MergeResult.BacklogSize size = installBacklogs();
+      reserveReceiverCores();
       run.openConnections();
       scenario
           .slowSubscriberRates()
@@ -124,6 +126,17 @@ final class MergeRun {
     return LoadRun.runPlan(warmup, driver).stream()
         .mapToLong(record -> record.sent().messageCount() - record.sent().refusedCount())
         .sum();
+  }
+
+  private void reserveReceiverCores() {
+    if (scenario.receiverCoreCount() != 0) {
+      CoreAssignment.reserveCores(
+          cluster.listServers().stream()
+              .filter(server -> !scenario.isOnFirstSide(server.site()))
+              .map(server -> List.of(server.pid()))
+              .toList(),
+          scenario.receiverCoreCount());
+    }
   }
 
   private void printBacklogWaits(String serverId) {

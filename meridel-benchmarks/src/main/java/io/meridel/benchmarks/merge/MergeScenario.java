@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSettings further settings of the servers that have one
  * @param links one for each pair of sites
  * @param slowSubscriberRates messages a second, by server
+ * @param receiverCoreCount the cores that each server of the second side has to itself, or 0
  */
 record MergeScenario(
     List<String> firstSide,
@@ -26,7 +27,8 @@ record MergeScenario(
     List<Link> links,
     @Nullable String slowMember,
     Map<String, Integer> slowSubscriberRates,
-    boolean flapping) {
+    boolean flapping,
+    int receiverCoreCount) {
   static final int FLAP_UP_SECONDS = 3;
   static final int FLAP_PERIOD_SECONDS = 5;
 

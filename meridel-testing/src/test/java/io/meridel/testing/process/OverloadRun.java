@@ -8,6 +8,7 @@ import io.meridel.client.OutgoingMessage;
 import io.meridel.client.PublishOutcome;
 import io.meridel.command.Units;
 import io.meridel.devcluster.ClusterSpec;
+import io.meridel.devcluster.CoreAssignment;
 import io.meridel.devcluster.LocalCluster;
 import io.meridel.devcluster.proxy.LinkSettings;
 import io.meridel.loadgen.MeridelDriver;
@@ -71,7 +72,9 @@ class OverloadRun {
                     SITE_COUNT * SERVERS_PER_SITE > SERVER_CORE_COUNT
                         ? List.of("-XX:TieredStopAtLevel=1")
                         : List.of()));
-    CoreAssignment.separateServers(cluster, SERVER_CORE_COUNT);
+    CoreAssignment.reserveCores(
+        List.of(cluster.listServers().stream().map(server -> server.pid()).toList()),
+        SERVER_CORE_COUNT);
     servers = MeridelDriver.describeServers(cluster);
     try (MeridelDriver driver =
         new MeridelDriver(
