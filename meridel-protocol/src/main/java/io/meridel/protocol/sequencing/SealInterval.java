@@ -27,26 +27,22 @@ final class SealInterval {
   private static final int FREE_LOCAL_STREAMS = 4;
 
   private final boolean sideStream;
-  private final LongPredicate isLiveStream;
   private final LongPredicate isLocalStream;
   private Frontier sample = Frontier.EMPTY;
   private long sampledAt;
   private long activityMicros;
 
-  /** {@code isLiveStream} rejects backlog, which arrives in ranges and yields to live batches. */
-  SealInterval(boolean sideStream, LongPredicate isLiveStream, LongPredicate isLocalStream) {
-    this.isLiveStream = isLiveStream;
+  SealInterval(boolean sideStream, LongPredicate isLocalStream) {
     this.sideStream = sideStream;
     this.isLocalStream = isLocalStream;
   }
 
-  /** Counts the other live streams that have advanced in the writer's {@code dependencies}. */
+  /** Counts the other streams that have advanced in the writer's {@code dependencies}. */
   void sampleActivity(Frontier dependencies, long now) {
     if (now - sampledAt < SAMPLE_INTERVAL_MICROS) {
       return;
     }
-    Frontier advanced =
-        dependencies.subtract(sample).map((id, sequence) -> isLiveStream.test(id) ? sequence : 0);
+    Frontier advanced = dependencies.subtract(sample);
     int remoteCount = advanced.map((id, sequence) -> isLocalStream.test(id) ? 0 : sequence).size();
     int localCount = advanced.size() - remoteCount;
     activityMicros =

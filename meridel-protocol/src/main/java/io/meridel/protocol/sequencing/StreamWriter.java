@@ -100,9 +100,7 @@ final class StreamWriter {
     this.rollPolicy = new RollPolicy(streams, context.getRandom());
     this.sealInterval =
         new SealInterval(
-            sideStream,
-            id -> view.contains(streams.get(id).getSequencer()),
-            id -> streams.get(id).getSite().equals(context.getSelf().site()));
+            sideStream, id -> streams.get(id).getSite().equals(context.getSelf().site()));
     this.tracker = createTracker();
   }
 

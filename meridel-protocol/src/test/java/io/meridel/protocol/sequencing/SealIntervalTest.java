@@ -9,9 +9,7 @@ import org.junit.jupiter.api.Test;
 final class SealIntervalTest {
   private static final long FIRST_REMOTE_STREAM = 100;
 
-  private long firstBacklogStream = Long.MAX_VALUE;
-  private final SealInterval interval =
-      new SealInterval(false, id -> id < firstBacklogStream, id -> id < FIRST_REMOTE_STREAM);
+  private final SealInterval interval = new SealInterval(false, id -> id < FIRST_REMOTE_STREAM);
   private Frontier dependencies = Frontier.EMPTY;
   private long now;
 
@@ -22,12 +20,6 @@ final class SealIntervalTest {
     assertThat(runSample(7, 5)).isEqualTo(21);
     assertThat(runSample(0, 60)).isEqualTo(40);
     assertThat(runSample(0, 0)).isEqualTo(2);
-  }
-
-  @Test
-  void backlogDoesNotLengthenTheInterval() {
-    firstBacklogStream = FIRST_REMOTE_STREAM + 5;
-    assertThat(runSample(0, 60)).isEqualTo(15);
   }
 
   @Test
