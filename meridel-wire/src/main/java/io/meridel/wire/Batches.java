@@ -21,7 +21,9 @@ public final class Batches {
   private final int start;
   private final int end;
 
-  /** What all slices share. The positions and offsets have one more element than there are batches. */
+  /**
+   * What all slices share. The positions and offsets have one more element than there are batches.
+   */
   private static final class Table {
     final long stream;
     final Batch[] batches;
