@@ -190,6 +190,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return wideAreaSocket != null && wideAreaSocket.fillsPath();
   }
 
+  boolean isRoundTripOutdated() {
+    return wideAreaSocket != null && wideAreaSocket.isRoundTripOutdated();
+  }
+
   boolean hasReceivedSince(long timeMicros) {
     return wideAreaSocket != null && wideAreaSocket.hasReceivedSince(timeMicros);
   }

@@ -116,6 +116,10 @@ final class Route implements PeerConnection.Listener, PeerConnection.ConnectList
     return !established.isEmpty() && established.getFirst().fillsPath();
   }
 
+  boolean isRoundTripOutdated() {
+    return !established.isEmpty() && established.getFirst().isRoundTripOutdated();
+  }
+
   /** Returns the flushed bytes that the socket has not yet taken. */
   long getUnwrittenBytes() {
     return established.isEmpty() ? 0 : established.getFirst().getUnwrittenBytes();

@@ -19,6 +19,7 @@ final class RoutePool {
   private final Lane lane;
   private final int maxRouteCount;
   private final List<Route> routes = new ArrayList<>();
+  private int replacementCount;
 
   RoutePool(Peer peer, Lane lane, int maxRouteCount) {
     this.peer = peer;
@@ -37,6 +38,12 @@ final class RoutePool {
 
   /** Returns the first idle route, or else the least loaded. If all are busy, the pool doubles. */
   Route selectRoute(int attachmentBytes) {
+    if (routes.getFirst().isRoundTripOutdated()) {
+      // The low indexes may have been connected over the old route too.
+      int index = maxRouteCount - 1 - replacementCount++ % (maxRouteCount / 2);
+      routes.clear();
+      routes.add(peer.getRoute(new Route.Key(lane, index)));
+    }
     Route first = routes.getFirst();
     boolean skipsFirst = false;
     if (isForSmallFrames(lane, 0)) {

@@ -31,12 +31,16 @@ final class WideAreaSocket {
   private static final ChannelOption<ByteBuffer> TCP_INFO =
       new RawUnixChannelOption("RAW_TCP_INFO", 6, 11, 192);
 
+  private static final int ROUND_TRIP_OFFSET = 68;
+  private static final int MIN_ROUND_TRIP_OFFSET = 148;
   private static final int BUSY_TIME_OFFSET = 168;
   private static final int RECEIVE_WINDOW_LIMITED_OFFSET = 176;
   private static final int SEND_BUFFER_LIMITED_OFFSET = 184;
 
   /** The share of its sending time for which a buffer must have stopped a connection. */
   private static final double MIN_BUFFER_LIMITED_SHARE = 0.25;
+
+  private static final int OUTDATED_ROUND_TRIP_FACTOR = 4;
 
   /** Backlog can wait for TCP's second and third retransmission. */
   private static final int BACKLOG_TIMEOUT_FACTOR = 7;
@@ -58,6 +62,7 @@ final class WideAreaSocket {
   private long busyMicros;
   private long bufferLimitedMicros;
   private volatile boolean bufferLimited;
+  private volatile boolean roundTripOutdated;
   private volatile @Nullable Stall stall;
 
   /**
@@ -101,6 +106,15 @@ final class WideAreaSocket {
     return usesBbr && !bufferLimited;
   }
 
+  /**
+   * Returns whether the round trip of this connection of backlog is several times its lowest. BBR
+   * keeps only twice the rate times the lowest in flight, so its estimate of the rate collapses,
+   * and then regains a quarter in 8 round trips. Any thread may call it.
+   */
+  boolean isRoundTripOutdated() {
+    return usesBbr && roundTripOutdated;
+  }
+
   /** Returns the stall that lasts at this moment, or null. Any thread may call it. */
   @Nullable Stall findStall() {
     Stall detected = stall;
@@ -132,7 +146,7 @@ final class WideAreaSocket {
   private void checkFlow() {
     checkScheduled = false;
     if (carriesBacklog && channel.isActive()) {
-      updateBufferLimited();
+      updateLimits();
     }
     if (!channel.isActive() || !tryReadInfo(info) || info.unacked() == 0) {
       stall = null;
@@ -160,7 +174,7 @@ final class WideAreaSocket {
     scheduleCheck(CHECK_INTERVAL_MICROS);
   }
 
-  private void updateBufferLimited() {
+  private void updateLimits() {
     ByteBuffer times = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
     long newBusyMicros = times.getLong(BUSY_TIME_OFFSET);
     long newLimitedMicros =
@@ -168,6 +182,10 @@ final class WideAreaSocket {
     bufferLimited =
         newLimitedMicros - bufferLimitedMicros
             > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
+    roundTripOutdated =
+        times.getInt(ROUND_TRIP_OFFSET)
+            > (long) OUTDATED_ROUND_TRIP_FACTOR * times.getInt(MIN_ROUND_TRIP_OFFSET)
+                + StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS;
     busyMicros = newBusyMicros;
     bufferLimitedMicros = newLimitedMicros;
   }
