@@ -22,6 +22,11 @@ final class LinkWindow {
   private static final double FULL_RATE_SHARE = 0.6;
   private static final long RATE_SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
   private static final int REQUESTS_PER_WINDOW = 8;
+  private static final long LARGE_BATCH_BYTES = 256 << 10;
+  private static final double LARGE_ANSWER_DECAY = 0.75;
+
+  /** Covers the request, and TCP's repair of the last segments of the preceding batch. */
+  private static final int OVERLAP_ROUND_TRIPS = 4;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
   private static final long MAX_REQUEST_MICROS = 10 * MILLISECOND;
@@ -54,6 +59,11 @@ final class LinkWindow {
   private long answeredAt;
   private long usedAt;
 
+  /** The recent large answers, and the time for which they were the next to arrive. */
+  private double largeAnswerBytes;
+
+  private double largeAnswerMicros;
+
   LinkWindow(Context context, Links links, String site, LinkLimit limit) {
     this.limit = limit;
     this.links = links;
@@ -85,7 +95,7 @@ final class LinkWindow {
         || Math.floorMod(context.getWallMillis(), DRAIN_PERIOD_MILLIS) < DRAIN_MILLIS) {
       return false;
     }
-    if (inFlightBytes < computeWindowBytes() && isRequestDue()) {
+    if ((inFlightBytes < computeWindowBytes() && isRequestDue()) || isLargeBatchEnding()) {
       return true;
     }
     // A window that is mostly unused is unproven, even if its pace delays a burst of requests.
@@ -133,6 +143,10 @@ final class LinkWindow {
     arrivalBytesPerSecond =
         arrivalBytesPerSecond * Math.exp(-context.getAge(answeredAt) / timeConstantMicros)
             + answer.length() * (SECOND / timeConstantMicros);
+    if (answer.length() > LARGE_BATCH_BYTES) {
+      largeAnswerBytes = LARGE_ANSWER_DECAY * largeAnswerBytes + answer.length();
+      largeAnswerMicros = LARGE_ANSWER_DECAY * largeAnswerMicros + Math.min(context.getAge(answeredAt), answer.latencyMicros());
+    }
     answeredAt = context.getNow();
     sampleRate();
     limit.onAnswer(answer.latencyMicros());
@@ -160,6 +174,14 @@ final class LinkWindow {
             * Math.min(growthBytesPerSecond, arrivalBytesPerSecond)
             * (roundTripMicros + Math.min(delayMicros, MAX_UNEXPLAINED_LATENCY_MICROS))
             / SECOND);
+  }
+
+  /** A batch that exceeds the window is alone in flight, so the link would idle after each. */
+  private boolean isLargeBatchEnding() {
+    return largeAnswerBytes > 0 && lastRequestBytes > Math.max(LARGE_BATCH_BYTES, controller.getWindowBytes())
+        && inFlightBytes > lastRequestBytes / 2
+        && inFlightBytes < 3 * lastRequestBytes / 2
+        && context.getAge(Math.max(usedAt, answeredAt)) > inFlightBytes * largeAnswerMicros / largeAnswerBytes - OVERLAP_ROUND_TRIPS * roundTripMicros;
   }
 
   private void sampleRate() {
