@@ -54,6 +54,7 @@ public final class Backlog {
             owners,
             limits,
             detours,
+            new Concentrators(context, links, meter),
             new SiteTree(context, links, view),
             new RequestTable(),
             new BacklogCredit(syncDelay, context.getConfig().host().backlogMemoryBytes()));

@@ -140,7 +140,7 @@ final class BacklogFetcher {
    */
   void restartAll(Peer peer) {
     for (OpenRequest request : services.requests().listRequests()) {
-      if (request.path.peer().equals(peer)) {
+      if (request.route.peer().equals(peer)) {
         request.connectionLost = true;
         if (!request.isLinkBusy()) {
           getBacklog(request).getTransfers().cancel(request);

@@ -12,6 +12,7 @@ record FetchServices(
     PieceOwners owners,
     LinkLimits limits,
     Detours detours,
+    Concentrators concentrators,
     SiteTree siteTree,
     RequestTable requests,
     BacklogCredit credit) {}

@@ -26,6 +26,8 @@ final class LinkMeter {
 
   private static final int NARROW_RATIO = 3;
 
+  private static final long PEAK_TIME_CONSTANT_MICROS = 30 * SECOND;
+
   private static final class Usage {
     long unreportedBytes;
     long reportedAt;
@@ -47,6 +49,7 @@ final class LinkMeter {
   private final LinkLimits limits;
   private final Map<String, Usage> usagesBySite = new TreeMap<>();
   private double maxBytesPerSecond;
+  private double peakBytesPerSecond;
   private long tickedAt;
 
   LinkMeter(Context context, Links links, LinkLimits limits) {
@@ -72,6 +75,11 @@ final class LinkMeter {
             < maxBytesPerSecond;
   }
 
+  /** Returns the highest recent rate of all links together. */
+  double getPeakBytesPerSecond() {
+    return peakBytesPerSecond;
+  }
+
   void onAnswer(Peer sender, RangeFrame.Answer answer) {
     long byteCount = answer.batches().sumBytes();
     Usage usage = recordUsage(sender.getInfo().site(), byteCount);
@@ -85,6 +93,11 @@ final class LinkMeter {
 
   void tick() {
     double decay = Math.exp((double) -context.getAge(tickedAt) / TIME_CONSTANT_MICROS);
+    peakBytesPerSecond =
+        Math.max(
+            usagesBySite.values().stream().mapToDouble(usage -> usage.bytesPerSecond).sum(),
+            peakBytesPerSecond
+                * Math.exp((double) -context.getAge(tickedAt) / PEAK_TIME_CONSTANT_MICROS));
     tickedAt = context.getNow();
     usagesBySite
         .values()

@@ -145,7 +145,9 @@ final class LinkWindow {
             + answer.length() * (SECOND / timeConstantMicros);
     if (answer.length() > LARGE_BATCH_BYTES) {
       largeAnswerBytes = LARGE_ANSWER_DECAY * largeAnswerBytes + answer.length();
-      largeAnswerMicros = LARGE_ANSWER_DECAY * largeAnswerMicros + Math.min(context.getAge(answeredAt), answer.latencyMicros());
+      largeAnswerMicros =
+          LARGE_ANSWER_DECAY * largeAnswerMicros
+              + Math.min(context.getAge(answeredAt), answer.latencyMicros());
     }
     answeredAt = context.getNow();
     sampleRate();
@@ -178,10 +180,13 @@ final class LinkWindow {
 
   /** A batch that exceeds the window is alone in flight, so the link would idle after each. */
   private boolean isLargeBatchEnding() {
-    return largeAnswerBytes > 0 && lastRequestBytes > Math.max(LARGE_BATCH_BYTES, controller.getWindowBytes())
+    return largeAnswerBytes > 0
+        && lastRequestBytes > Math.max(LARGE_BATCH_BYTES, controller.getWindowBytes())
         && inFlightBytes > lastRequestBytes / 2
         && inFlightBytes < 3 * lastRequestBytes / 2
-        && context.getAge(Math.max(usedAt, answeredAt)) > inFlightBytes * largeAnswerMicros / largeAnswerBytes - OVERLAP_ROUND_TRIPS * roundTripMicros;
+        && context.getAge(Math.max(usedAt, answeredAt))
+            > inFlightBytes * largeAnswerMicros / largeAnswerBytes
+                - OVERLAP_ROUND_TRIPS * roundTripMicros;
   }
 
   private void sampleRate() {

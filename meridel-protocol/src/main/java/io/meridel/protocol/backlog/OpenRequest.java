@@ -10,6 +10,10 @@ final class OpenRequest {
   final StreamState stream;
   final PathSelector.Choice choice;
   final HolderPath path;
+
+  /** The servers that the frames pass. It differs from {@code path} by {@link Concentrators}. */
+  final HolderPath route;
+
   final PathStatistics statistics;
 
   /**
@@ -43,6 +47,7 @@ final class OpenRequest {
       long id,
       StreamState stream,
       PathSelector.Choice choice,
+      HolderPath route,
       PathStatistics statistics,
       long firstSequence,
       long now) {
@@ -50,10 +55,11 @@ final class OpenRequest {
     this.stream = stream;
     this.choice = choice;
     this.path = choice.path();
+    this.route = route;
     this.window = choice.window();
     this.statistics = statistics;
-    this.epoch = path.peer().getEpoch();
-    this.peerEjected = path.peer().getState().ejected();
+    this.epoch = route.peer().getEpoch();
+    this.peerEjected = isPeerEjected();
     this.firstSequence = firstSequence;
     this.sentAt = now;
     this.heardAt = now;
@@ -63,11 +69,19 @@ final class OpenRequest {
    * Returns whether an answer of the peer is crossing the link, and others would wait behind it.
    */
   boolean isLinkBusy() {
-    return !path.peer().isLocal() && path.peer().isReceiving(Lane.BACKLOG);
+    return !route.peer().isLocal() && route.peer().isReceiving(Lane.BACKLOG);
+  }
+
+  boolean isConcentrated() {
+    return !route.equals(path);
   }
 
   /** Returns whether the peer has been ejected for being slow since it got this request. */
   boolean hasLostPeerToEjection() {
-    return !peerEjected && path.peer().getState().ejected();
+    return !peerEjected && isPeerEjected();
+  }
+
+  private boolean isPeerEjected() {
+    return path.peer().getState().ejected() || route.peer().getState().ejected();
   }
 }

@@ -153,7 +153,8 @@ final class RangeResponder {
   /** Ends the requests whose frames from or to {@code peer} may be lost. */
   void onConnectionLost(Peer peer) {
     for (ServedRange range : List.copyOf(rangesById.values())) {
-      if (peer.equals(range.upstream) || peer.equals(range.getPeer())) {
+      range.connectionLost |= peer.equals(range.upstream);
+      if ((range.connectionLost && !range.isLinkBusy()) || peer.equals(range.getPeer())) {
         end(range, Outcome.FAILED);
       }
     }
@@ -166,7 +167,9 @@ final class RangeResponder {
       Map<Peer, List<Long>> idsByPeer = new LinkedHashMap<>();
       rangesById.forEach(
           (id, range) -> {
-            if (range.upstreamBytes == Long.MAX_VALUE) {
+            // The requester of a forwarded range does not see the link that its answers wait for.
+            if (range.upstreamBytes == Long.MAX_VALUE
+                || context.getAge(range.advancedAt) < PENDING_INTERVAL_MICROS) {
               idsByPeer.computeIfAbsent(range.getPeer(), _ -> new ArrayList<>()).add(id);
             }
           });
@@ -284,11 +287,12 @@ final class RangeResponder {
 
   private void forward(ServedRange range) {
     RangeFrame.Request request = range.getRequest();
-    Peer upstream = services.links().find(request.hops().getFirst());
-    if (upstream == null || !upstream.isLive()) {
+    HolderPath route = services.concentrators().findNextRoute(range);
+    if (route == null) {
       end(range, Outcome.UNREACHABLE);
       return;
     }
+    Peer upstream = route.peer();
     // A requester in a third site does not know the limit of this site's link.
     if (!range.getPeer().isLocal() && !request.urgent()) {
       LinkLimit limit = services.limits().getLimit(upstream.getInfo().site());
@@ -311,7 +315,7 @@ final class RangeResponder {
             request.maxBytes(),
             request.urgent(),
             "",
-            request.hops().subList(1, request.hops().size()),
+            route.hops(),
             RangeFrame.Position.UNKNOWN));
   }
 
@@ -324,13 +328,17 @@ final class RangeResponder {
             - services.links().getTransferAllowance(range.getStream().getSite());
     if (range.hasLostPeer()) {
       close(range);
+    } else if (range.isLinkBusy()) {
+      range.advancedAt = context.getNow();
     } else if (upstream != null) {
       // Once the end is passed on, the requester times the answers that are in transit.
       long timeoutMicros =
           range.upstreamBytes == Long.MAX_VALUE
               ? Timing.TRANSFER_TIMEOUT_MICROS
               : 6 * Timing.LEASE_DURATION_MICROS;
-      if (upstream.getEpoch() != range.upstreamEpoch || waitMicros > timeoutMicros) {
+      if (range.connectionLost
+          || upstream.getEpoch() != range.upstreamEpoch
+          || waitMicros > timeoutMicros) {
         end(range, Outcome.FAILED);
       }
     } else if (!range.reading && !limitedRanges.contains(range)) {

@@ -26,7 +26,7 @@ final class RequestTable {
   /** Returns the open request {@code id} if it was sent to {@code peer}. */
   @Nullable OpenRequest find(Peer peer, long id) {
     OpenRequest request = requests.get(id);
-    return request != null && request.path.peer().equals(peer) ? request : null;
+    return request != null && request.route.peer().equals(peer) ? request : null;
   }
 
   List<OpenRequest> listRequests() {

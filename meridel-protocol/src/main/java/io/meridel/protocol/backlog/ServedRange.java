@@ -35,6 +35,10 @@ final class ServedRange {
   long checkedReceived;
 
   long advancedAt;
+
+  /** Whether a connection to {@link #upstream} has closed, possibly with answers. */
+  boolean connectionLost;
+
   boolean reading;
   boolean closed;
 
@@ -62,6 +66,11 @@ final class ServedRange {
 
   boolean hasLostPeer() {
     return peer.getEpoch() != epoch || !peer.isUsable();
+  }
+
+  /** Returns whether an answer of the next hop is crossing a link, and others wait behind it. */
+  boolean isLinkBusy() {
+    return upstream != null && !upstream.isLocal() && upstream.isReceiving(Lane.BACKLOG);
   }
 
   RangeFrame.Request getRequest() {

@@ -145,7 +145,7 @@ final class StreamBacklog {
                     case OWNER -> "the owner";
                     case PARENT_SITE -> "the parent site at";
                   },
-                  request.path.peer().getInfo().name());
+                  request.route.peer().getInfo().name());
     } else if (buffer.find(next) != null) {
       state =
           "waits for the log, with %d unsynced KiB"
@@ -392,7 +392,7 @@ final class StreamBacklog {
   private boolean mayRequest(long sequence, long maxUsedBytes) {
     return context.getNow() >= pausedUntil
         && (sequence == stream.getReceived() + 1
-            || ((meter.hasSizes() || transfers.isEmpty())
+            || ((meter.hasTypicalSizes() || transfers.isEmpty())
                 && services.requests().getUsedBytes() < maxUsedBytes));
   }
 

@@ -71,6 +71,12 @@ final class StreamMeter {
     return totalMessageCount > 0;
   }
 
+  /** Returns whether the answers so far were more than the control records at a stream's start. */
+  boolean hasTypicalSizes() {
+    return totalMessageCount >= MIN_SAMPLE_MESSAGE_COUNT
+        || totalBytes > ASSUMED_MESSAGE_BYTES * totalMessageCount;
+  }
+
   /** Returns the size of a message in the latest answers. */
   double getMessageBytes() {
     return estimateMessageBytes(recentBytes / recentMessageCount);
@@ -94,9 +100,6 @@ final class StreamMeter {
   }
 
   private double estimateMessageBytes(double measuredBytes) {
-    return totalMessageCount >= MIN_SAMPLE_MESSAGE_COUNT
-            || totalBytes > ASSUMED_MESSAGE_BYTES * totalMessageCount
-        ? measuredBytes
-        : ASSUMED_MESSAGE_BYTES;
+    return hasTypicalSizes() ? measuredBytes : ASSUMED_MESSAGE_BYTES;
   }
 }

@@ -112,6 +112,9 @@ final class StreamTransfers {
   /** Requests the gap at {@code first}, up to {@code maxSequence} at most. */
   void sendRequest(Choice choice, long first, long maxSequence, int maxBytes) {
     HolderPath path = choice.path();
+    boolean urgent = services.selector().isUrgent(stream, path.peer());
+    HolderPath route =
+        urgent || choice.role() != Role.HOLDER ? path : services.concentrators().selectRoute(path);
     Long nextRequest = requests.higherKey(first);
     long gapEnd =
         Math.min(buffer.findNextStart(first), nextRequest == null ? Long.MAX_VALUE : nextRequest)
@@ -121,6 +124,7 @@ final class StreamTransfers {
             context.generateId(),
             stream,
             choice,
+            route,
             services.selector().getStatistics(path),
             first,
             context.getNow());
@@ -132,17 +136,18 @@ final class StreamTransfers {
       request.window.onRequest(estimatedBytes, services.selector().estimateRoundTrip(choice));
       entrySite = choice.site();
     }
-    path.peer().requireFastPings();
-    path.peer()
+    route.peer().requireFastPings();
+    route
+        .peer()
         .send(
             new RangeFrame.Request(
                 request.id,
                 stream.getId(),
                 new RangeFrame.Extent(first, request.lastSequence),
                 maxBytes,
-                services.selector().isUrgent(stream, path.peer()),
+                urgent,
                 choice.role() == Role.HOLDER ? "" : choice.site(),
-                path.hops(),
+                route.hops(),
                 ServedRange.describePosition(stream)));
   }
 
@@ -214,6 +219,13 @@ final class StreamTransfers {
     services.requests().recordEnd(request, end.byteCount());
     meter.recordEnd(end.byteCount(), next - request.firstSequence);
     missCount += end.outcome() == RangeFrame.Outcome.MISSING ? 1 : 0;
+    if (request.isConcentrated()
+        && (end.outcome() == RangeFrame.Outcome.FAILED
+            || end.outcome() == RangeFrame.Outcome.UNREACHABLE)) {
+      services.concentrators().suspend(request.choice.site());
+      cancel(request);
+      return;
+    }
     switch (end.outcome()) {
       case SENT -> {}
       case MISSING ->
@@ -264,7 +276,7 @@ final class StreamTransfers {
       missCount = 0;
     }
     for (OpenRequest request : List.copyOf(requests.values())) {
-      Peer peer = request.path.peer();
+      Peer peer = request.route.peer();
       peer.requireFastPings();
       long slackMicros =
           roundTripMicros
@@ -284,7 +296,9 @@ final class StreamTransfers {
               + roundTripMicros
               + slackMicros
               + request.statistics.computeTransitMicros(request.inTransitBytes)) {
-        if (request.inTransitBytes > 0 && request.statistics.isSilent()) {
+        if (request.isConcentrated()) {
+          services.concentrators().suspend(request.choice.site());
+        } else if (request.inTransitBytes > 0 && request.statistics.isSilent()) {
           peer.reconnect();
         }
         timedOut |= !request.choice.isDelegated();
@@ -315,7 +329,7 @@ final class StreamTransfers {
   }
 
   void cancel(OpenRequest request) {
-    request.path.peer().send(new RangeFrame.Cancel(request.id));
+    request.route.peer().send(new RangeFrame.Cancel(request.id));
     remove(request);
   }
 

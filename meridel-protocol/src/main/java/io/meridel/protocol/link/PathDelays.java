@@ -66,6 +66,10 @@ final class PathDelays {
     return roundTrip.getDelay();
   }
 
+  long getMinRoundTrip() {
+    return roundTrip.getDelay() - roundTrip.getQueueingDelay();
+  }
+
   /** The round trip's queueing delay bounds the error that clock drift adds. */
   long getQueueingDelay() {
     return Math.min(inbound.getQueueingDelay(), roundTrip.getQueueingDelay());

@@ -219,6 +219,11 @@ public final class Peer {
     return delays.getRoundTrip();
   }
 
+  /** Returns the round trip without queues. */
+  public long getMinRoundTrip() {
+    return delays.getMinRoundTrip();
+  }
+
   /**
    * Returns the time that frames from the peer spend in the network's queues, without that in the
    * two servers' task queues.

@@ -1,0 +1,102 @@
+package io.meridel.protocol.backlog;
+
+import static io.meridel.protocol.runtime.Context.MILLISECOND;
+
+import io.meridel.protocol.link.Links;
+import io.meridel.protocol.link.Peer;
+import io.meridel.protocol.runtime.Context;
+import io.meridel.protocol.runtime.Timing;
+import io.meridel.wire.Ids;
+import io.meridel.wire.ServerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the backlog of a long or slow link over one TCP connection. Several would take turns, each
+ * at a rate that it has estimated beside the others, and delivery would wait for the slowest.
+ *
+ * <p>One server of this site, the link's <b>concentrator</b>, forwards the owners' requests over
+ * its site link. The owners stay the same, so servers that disagree fetch nothing twice. See
+ * journal/one-connection-on-slow-links.md.
+ */
+final class Concentrators {
+  private static final long LONG_ROUND_TRIP_MICROS = 150 * MILLISECOND;
+
+  /** Above this rate of all links together, the work is worth spreading over the site's servers. */
+  private static final double FAST_BYTES_PER_SECOND = 8e6;
+
+  private final Context context;
+  private final Links links;
+  private final LinkMeter meter;
+  private final Map<String, Long> suspendedUntilBySite = new HashMap<>();
+
+  Concentrators(Context context, Links links, LinkMeter meter) {
+    this.context = context;
+    this.links = links;
+    this.meter = meter;
+  }
+
+  /** Returns the servers that this server's request for the holder at {@code path} passes. */
+  HolderPath selectRoute(HolderPath path) {
+    String site = path.peer().getInfo().site();
+    if (path.peer().isLocal()
+        || context.getNow() < suspendedUntilBySite.getOrDefault(site, 0L)
+        || !isConcentrated(site)) {
+      return path;
+    }
+    List<Long> servers = new ArrayList<>(path.hops());
+    servers.addFirst(path.peer().getId());
+    Peer concentrator =
+        links.listRelays().stream()
+            .max(Comparator.comparingLong(server -> Ids.mix(Ids.hashName(site), server)))
+            .map(links::find)
+            .orElse(null);
+    HolderPath route =
+        concentrator == null
+            ? routeOverSiteLink(site, servers)
+            : new HolderPath(concentrator, servers);
+    return route == null ? path : route;
+  }
+
+  /** Returns the rest of the route of a request that this server forwards, or null without one. */
+  @Nullable HolderPath findNextRoute(ServedRange range) {
+    List<Long> hops = range.getRequest().hops();
+    Peer next = links.find(hops.getFirst());
+    HolderPath direct =
+        next != null && next.isLive() ? new HolderPath(next, hops.subList(1, hops.size())) : null;
+    ServerInfo server = links.getRoster().find(hops.getFirst());
+    if (server == null
+        || !range.isFromSitePeer()
+        || range.getRequest().urgent()
+        || (direct != null && !isConcentrated(server.site()))) {
+      return direct;
+    }
+    HolderPath route = routeOverSiteLink(server.site(), hops);
+    return route == null ? direct : route;
+  }
+
+  private @Nullable HolderPath routeOverSiteLink(String site, List<Long> servers) {
+    Peer link = links.findSiteLink(site);
+    return link == null || !link.isResponsive()
+        ? null
+        : new HolderPath(link, servers.subList(servers.indexOf(link.getId()) + 1, servers.size()));
+  }
+
+  /**
+   * Makes the next requests go directly, which shows whether the holder or the route has failed.
+   */
+  void suspend(String site) {
+    suspendedUntilBySite.put(site, context.getNow() + Timing.TRANSFER_TIMEOUT_MICROS);
+  }
+
+  private boolean isConcentrated(String site) {
+    Peer link = links.findSiteLink(site);
+    return link != null
+        && (link.getMinRoundTrip() > LONG_ROUND_TRIP_MICROS
+            || meter.getPeakBytesPerSecond() < FAST_BYTES_PER_SECOND);
+  }
+}
