@@ -1,7 +1,5 @@
 package io.meridel.protocol.backlog;
 
-import static io.meridel.protocol.runtime.Context.MILLISECOND;
-
 import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.runtime.Context;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * journal/one-connection-on-slow-links.md.
  */
 final class Concentrators {
-  private static final long LONG_ROUND_TRIP_MICROS = 150 * MILLISECOND;
-
   /** Above this rate of all links together, the work is worth spreading over the site's servers. */
   private static final double FAST_BYTES_PER_SECOND = 8e6;
 
@@ -96,7 +92,7 @@ final class Concentrators {
   private boolean isConcentrated(String site) {
     Peer link = links.findSiteLink(site);
     return link != null
-        && (link.getMinRoundTrip() > LONG_ROUND_TRIP_MICROS
+        && (link.isLongPath()
             || meter.getPeakBytesPerSecond() < FAST_BYTES_PER_SECOND);
   }
 }

@@ -68,6 +68,10 @@ final class LinkController {
     return windowBytes;
   }
 
+  void raiseWindow(double minBytes) {
+    windowBytes = Math.clamp(minBytes, windowBytes, MAX_BYTES);
+  }
+
   /** Notes that a request waits for the window, which grows only then. */
   void markLimiting(long now) {
     limitedAt = now;

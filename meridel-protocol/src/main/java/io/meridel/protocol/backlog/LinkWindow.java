@@ -28,6 +28,11 @@ final class LinkWindow {
   /** Covers the request, and TCP's repair of the last segments of the preceding batch. */
   private static final int OVERLAP_ROUND_TRIPS = 4;
 
+  private static final int STARTUP_ROUND_TRIPS = Integer.getInteger("x.rounds", 20);
+
+  /** BBR's startup has three round trips of data in flight, and more waits behind a loss. */
+  private static final int STARTUP_WINDOW_ROUND_TRIPS = Integer.getInteger("x.win", 5);
+
   /** The answers to a request are sent at once, and take about this long of the link. */
   private static final long MAX_REQUEST_MICROS = 10 * MILLISECOND;
 
@@ -58,6 +63,8 @@ final class LinkWindow {
   private long rateSampledAt;
   private long answeredAt;
   private long usedAt;
+  private long startupEndsAt;
+  private long startupRoundTripMicros;
 
   /** The recent large answers, and the time for which they were the next to arrive. */
   private double largeAnswerBytes;
@@ -149,6 +156,7 @@ final class LinkWindow {
           LARGE_ANSWER_DECAY * largeAnswerMicros
               + Math.min(context.getAge(answeredAt), answer.latencyMicros());
     }
+    sustainStartup();
     answeredAt = context.getNow();
     sampleRate();
     limit.onAnswer(answer.latencyMicros());
@@ -187,6 +195,26 @@ final class LinkWindow {
         && context.getAge(Math.max(usedAt, answeredAt))
             > inFlightBytes * largeAnswerMicros / largeAnswerBytes
                 - OVERLAP_ROUND_TRIPS * roundTripMicros;
+  }
+
+  /**
+   * BBR ends its startup only after three round trips in which it has filled the queue. A window
+   * that yielded to that queue would keep it there, sending bursts at three times the link's rate.
+   */
+  private void sustainStartup() {
+    Peer link = links.findSiteLink(site);
+    if (link == null || !link.isLongPath()) {
+      return;
+    }
+    long minRoundTripMicros = link.getMinRoundTrip();
+    if (answeredAt < link.getLiveSince() || minRoundTripMicros > 2 * startupRoundTripMicros) {
+      startupRoundTripMicros = minRoundTripMicros;
+      startupEndsAt = context.getNow() + STARTUP_ROUND_TRIPS * minRoundTripMicros;
+    }
+    if (context.getNow() < startupEndsAt) {
+      controller.raiseWindow(
+          STARTUP_WINDOW_ROUND_TRIPS * arrivalBytesPerSecond * minRoundTripMicros / SECOND);
+    }
   }
 
   private void sampleRate() {

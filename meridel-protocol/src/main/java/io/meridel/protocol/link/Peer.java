@@ -19,6 +19,7 @@ public final class Peer {
   static final long ACTIVE_PING_INTERVAL_MICROS = 100 * MILLISECOND;
   private static final long WIDE_AREA_FEED_PING_INTERVAL_MICROS = 40 * MILLISECOND;
   public static final long MIN_FAILURE_TIMEOUT_MICROS = 400 * MILLISECOND;
+  private static final long LONG_ROUND_TRIP_MICROS = 150 * MILLISECOND;
   private static final long LEASE_MICROS = 5 * SECOND / 2;
   private static final long RECONNECT_INTERVAL_MICROS = 5 * SECOND;
 
@@ -217,6 +218,11 @@ public final class Peer {
   /** Returns the lower of the last two round trip times. */
   public long getRoundTrip() {
     return delays.getRoundTrip();
+  }
+
+  /** Returns whether TCP takes seconds to adapt its rate on this link. */
+  public boolean isLongPath() {
+    return getMinRoundTrip() > LONG_ROUND_TRIP_MICROS;
   }
 
   /** Returns the round trip without queues. */

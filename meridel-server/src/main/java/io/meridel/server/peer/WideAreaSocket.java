@@ -40,6 +40,9 @@ final class WideAreaSocket {
   /** The share of its sending time for which a buffer must have stopped a connection. */
   private static final double MIN_BUFFER_LIMITED_SHARE = 0.25;
 
+  /** With an eighth of the round trip, a queue that shows a full path whatever the buffers. */
+  private static final long MAX_QUEUE_MICROS_FOR_GROWTH = 30_000;
+
   private static final int OUTDATED_ROUND_TRIP_FACTOR = 4;
 
   /** Backlog can wait for TCP's second and third retransmission. */
@@ -179,12 +182,14 @@ final class WideAreaSocket {
     long newBusyMicros = times.getLong(BUSY_TIME_OFFSET);
     long newLimitedMicros =
         times.getLong(RECEIVE_WINDOW_LIMITED_OFFSET) + times.getLong(SEND_BUFFER_LIMITED_OFFSET);
+    long roundTripMicros = times.getInt(ROUND_TRIP_OFFSET);
+    long minRoundTripMicros = times.getInt(MIN_ROUND_TRIP_OFFSET);
     bufferLimited =
+        (Boolean.getBoolean("x.grow") || roundTripMicros < minRoundTripMicros + MAX_QUEUE_MICROS_FOR_GROWTH + minRoundTripMicros / 8) &&
         newLimitedMicros - bufferLimitedMicros
             > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
     roundTripOutdated =
-        times.getInt(ROUND_TRIP_OFFSET)
-            > (long) OUTDATED_ROUND_TRIP_FACTOR * times.getInt(MIN_ROUND_TRIP_OFFSET)
+        roundTripMicros > OUTDATED_ROUND_TRIP_FACTOR * minRoundTripMicros
                 + StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS;
     busyMicros = newBusyMicros;
     bufferLimitedMicros = newLimitedMicros;
