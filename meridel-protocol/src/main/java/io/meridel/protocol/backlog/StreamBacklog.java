@@ -392,7 +392,7 @@ final class StreamBacklog {
   private boolean mayRequest(long sequence, long maxUsedBytes) {
     return context.getNow() >= pausedUntil
         && (sequence == stream.getReceived() + 1
-            || ((meter.hasTypicalSizes() || transfers.isEmpty())
+            || (!transfers.isAwaitingSizes()
                 && services.requests().getUsedBytes() < maxUsedBytes));
   }
 

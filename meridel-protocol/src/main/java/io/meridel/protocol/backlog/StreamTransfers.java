@@ -51,6 +51,7 @@ final class StreamTransfers {
   private int failureCount;
 
   private int missCount;
+  private boolean requestCompleted;
 
   /** Whether a request has timed out, and no holder has answered since. */
   private boolean timedOut;
@@ -91,7 +92,12 @@ final class StreamTransfers {
   boolean isArriving(long sequence) {
     return buffer.findUncovered(sequence) > sequence
         || (!timedOut
-            && (findRequest(sequence) != null || (!meter.hasSizes() && !requests.isEmpty())));
+            && (findRequest(sequence) != null || isAwaitingSizes()));
+  }
+
+  /** Returns whether the first request is open, and the size of a further one would be a guess. */
+  boolean isAwaitingSizes() {
+    return !requests.isEmpty() && !(requestCompleted ? meter.hasSizes() : meter.hasTypicalSizes());
   }
 
   long measureStallMicros() {
@@ -278,6 +284,8 @@ final class StreamTransfers {
     for (OpenRequest request : List.copyOf(requests.values())) {
       Peer peer = request.route.peer();
       peer.requireFastPings();
+      // Its pings show this server whether the link is full.
+      request.path.peer().requireFastPings();
       long slackMicros =
           roundTripMicros
               + localDelayMicros
@@ -381,6 +389,7 @@ final class StreamTransfers {
       return;
     }
     remove(request);
+    requestCompleted = true;
     if (services
         .selector()
         .getDetector(request.choice)
