@@ -27,9 +27,12 @@ final class StorageRates {
     return stragglers.contains(member);
   }
 
-  /** Takes the tables of the members that are in sync. */
-  void update(List<ProgressTable> members, long now) {
-    if (now - sampledAt < SAMPLE_INTERVAL_MICROS) {
+  /**
+   * Takes the tables of the members that are in sync. They get a range up to several round trips
+   * apart, so the interval between two samples grows by {@code pathAllowanceMicros}.
+   */
+  void update(List<ProgressTable> members, long now, long pathAllowanceMicros) {
+    if (now - sampledAt < SAMPLE_INTERVAL_MICROS + pathAllowanceMicros) {
       return;
     }
     List<ProgressTable> sampled = members.stream().filter(sampledCounts::containsKey).toList();

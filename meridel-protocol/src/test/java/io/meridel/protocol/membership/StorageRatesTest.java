@@ -38,7 +38,7 @@ class StorageRatesTest {
       now += SECOND;
       members.forEach(table -> storeMessages(table, 1000));
       storeMessages(fastest, 4000);
-      rates.update(members, now);
+      rates.update(members, now, 0);
     }
 
     assertThat(members).noneMatch(rates::isStraggler);
@@ -49,7 +49,7 @@ class StorageRatesTest {
       now += SECOND;
       storeMessages(fastest, 1000);
       storeMessages(member, messagesPerSecond);
-      rates.update(List.of(fastest, member), now);
+      rates.update(List.of(fastest, member), now, 0);
     }
     return rates.isStraggler(member);
   }
