@@ -28,10 +28,10 @@ final class LinkWindow {
   /** Covers the request, and TCP's repair of the last segments of the preceding batch. */
   private static final int OVERLAP_ROUND_TRIPS = 4;
 
-  private static final int STARTUP_ROUND_TRIPS = Integer.getInteger("x.rounds", 20);
+  private static final int STARTUP_ROUND_TRIPS = 20;
 
   /** BBR's startup has three round trips of data in flight, and more waits behind a loss. */
-  private static final int STARTUP_WINDOW_ROUND_TRIPS = Integer.getInteger("x.win", 5);
+  private static final int STARTUP_WINDOW_ROUND_TRIPS = 5;
 
   /** The answers to a request are sent at once, and take about this long of the link. */
   private static final long MAX_REQUEST_MICROS = 10 * MILLISECOND;

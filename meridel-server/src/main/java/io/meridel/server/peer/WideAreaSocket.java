@@ -185,7 +185,7 @@ final class WideAreaSocket {
     long roundTripMicros = times.getInt(ROUND_TRIP_OFFSET);
     long minRoundTripMicros = times.getInt(MIN_ROUND_TRIP_OFFSET);
     bufferLimited =
-        (Boolean.getBoolean("x.grow") || roundTripMicros < minRoundTripMicros + MAX_QUEUE_MICROS_FOR_GROWTH + minRoundTripMicros / 8) &&
+        roundTripMicros < minRoundTripMicros + minRoundTripMicros / 8 + MAX_QUEUE_MICROS_FOR_GROWTH &&
         newLimitedMicros - bufferLimitedMicros
             > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
     roundTripOutdated =
