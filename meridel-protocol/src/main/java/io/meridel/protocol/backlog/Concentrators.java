@@ -92,7 +92,6 @@ final class Concentrators {
   private boolean isConcentrated(String site) {
     Peer link = links.findSiteLink(site);
     return link != null
-        && (link.isLongPath()
-            || meter.getPeakBytesPerSecond() < FAST_BYTES_PER_SECOND);
+        && (link.isLongPath() || meter.getPeakBytesPerSecond() < FAST_BYTES_PER_SECOND);
   }
 }

@@ -392,8 +392,7 @@ final class StreamBacklog {
   private boolean mayRequest(long sequence, long maxUsedBytes) {
     return context.getNow() >= pausedUntil
         && (sequence == stream.getReceived() + 1
-            || (!transfers.isAwaitingSizes()
-                && services.requests().getUsedBytes() < maxUsedBytes));
+            || (!transfers.isAwaitingSizes() && services.requests().getUsedBytes() < maxUsedBytes));
   }
 
   private long computePieceKey(long sequence) {

@@ -91,8 +91,7 @@ final class StreamTransfers {
   /** Returns whether {@code sequence} has arrived, or is requested while answers arrive. */
   boolean isArriving(long sequence) {
     return buffer.findUncovered(sequence) > sequence
-        || (!timedOut
-            && (findRequest(sequence) != null || isAwaitingSizes()));
+        || (!timedOut && (findRequest(sequence) != null || isAwaitingSizes()));
   }
 
   /** Returns whether the first request is open, and the size of a further one would be a guess. */

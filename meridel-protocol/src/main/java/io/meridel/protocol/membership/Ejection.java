@@ -87,7 +87,8 @@ public final class Ejection {
         Stream.concat(
                 Stream.of(ownTable), election.getInSyncFollowers().stream().map(reports::getTable))
             .toList(),
-        context.getNow(), links.getMaxPathAllowance());
+        context.getNow(),
+        links.getMaxPathAllowance());
     long lagMicros = election.isIsolatedByLag() ? computeLagBehindFollowers() : ownLagMicros;
     if (context.getLoad().getGrantBasis() == GrantBasis.BLOCKED) {
       lagMicros = UNBOUNDED_LAG_MICROS;

@@ -185,11 +185,12 @@ final class WideAreaSocket {
     long roundTripMicros = times.getInt(ROUND_TRIP_OFFSET);
     long minRoundTripMicros = times.getInt(MIN_ROUND_TRIP_OFFSET);
     bufferLimited =
-        roundTripMicros < minRoundTripMicros + minRoundTripMicros / 8 + MAX_QUEUE_MICROS_FOR_GROWTH &&
-        newLimitedMicros - bufferLimitedMicros
-            > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
+        roundTripMicros < minRoundTripMicros + minRoundTripMicros / 8 + MAX_QUEUE_MICROS_FOR_GROWTH
+            && newLimitedMicros - bufferLimitedMicros
+                > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
     roundTripOutdated =
-        roundTripMicros > OUTDATED_ROUND_TRIP_FACTOR * minRoundTripMicros
+        roundTripMicros
+            > OUTDATED_ROUND_TRIP_FACTOR * minRoundTripMicros
                 + StallDetector.MIN_RETRANSMISSION_MARGIN_MICROS;
     busyMicros = newBusyMicros;
     bufferLimitedMicros = newLimitedMicros;
