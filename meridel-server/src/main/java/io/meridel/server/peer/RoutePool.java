@@ -1,5 +1,6 @@
 package io.meridel.server.peer;
 
+import io.meridel.protocol.Network;
 import io.meridel.wire.peer.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,14 +65,21 @@ final class RoutePool {
         best = route;
       }
     }
-    // Live batches need a second connection on any path, to pass a large one.
-    if (!growing && routes.size() < maxRouteCount && !(lane == Lane.BACKLOG && first.fillsPath())) {
+    if (!growing && routes.size() < maxRouteCount && !isPathFull()) {
       int routeCount = Math.min(2 * routes.size(), maxRouteCount);
       while (routes.size() < routeCount) {
         addRoute().open();
       }
     }
     return best == null ? first : best;
+  }
+
+  /** Live batches need a few connections on any path, to pass a large one. */
+  private boolean isPathFull() {
+    return lane == Lane.BACKLOG
+        ? routes.getFirst().fillsPath()
+        : routes.size() >= Network.MAX_CONNECTIONS_PER_LANE
+            && routes.stream().anyMatch(Route::fillsPath);
   }
 
   private Route addRoute() {

@@ -40,8 +40,8 @@ final class WideAreaSocket {
   /** The share of its sending time for which a buffer must have stopped a connection. */
   private static final double MIN_BUFFER_LIMITED_SHARE = 0.25;
 
-  /** With an eighth of the round trip, a queue that shows a full path whatever the buffers. */
-  private static final long MAX_QUEUE_MICROS_FOR_GROWTH = 30_000;
+  /** With an eighth of the round trip, the delay that shows a full path. */
+  private static final long MIN_QUEUE_MICROS = 30_000;
 
   private static final int OUTDATED_ROUND_TRIP_FACTOR = 4;
 
@@ -54,6 +54,7 @@ final class WideAreaSocket {
   record Stall(long silenceStartMicros, long detectedAtMicros, long timeoutMicros) {}
 
   private final EpollSocketChannel channel;
+  private final boolean carriesData;
   private final boolean carriesBacklog;
   private final LongSupplier clockMicros;
   private final Runnable stallListener;
@@ -65,6 +66,7 @@ final class WideAreaSocket {
   private long busyMicros;
   private long bufferLimitedMicros;
   private volatile boolean bufferLimited;
+  private volatile boolean pathQueued;
   private volatile boolean roundTripOutdated;
   private volatile @Nullable Stall stall;
 
@@ -79,6 +81,7 @@ final class WideAreaSocket {
       Runnable stallListener,
       Runnable progressListener) {
     this.channel = channel;
+    this.carriesData = lane != Lane.CONTROL;
     this.carriesBacklog = lane == Lane.BACKLOG;
     this.progressListener = progressListener;
     this.clockMicros = clockMicros;
@@ -101,12 +104,12 @@ final class WideAreaSocket {
   }
 
   /**
-   * Returns whether this connection of backlog fills the path by itself. BBR does, whatever the
-   * loss, unless a socket buffer stops it. Further connections would overflow the path's queue, and
-   * each would delay its ranges with a small share of the rate. Any thread may call it.
+   * Returns whether the path is full. A queue shows that. With backlog BBR also fills it, whatever
+   * the loss, unless a socket buffer stops it. Further connections would overflow the path's queue, and
+   * each would delay its batches with a small share of the rate. Any thread may call it.
    */
   boolean fillsPath() {
-    return usesBbr && !bufferLimited;
+    return usesBbr && (pathQueued || (carriesBacklog && !bufferLimited));
   }
 
   /**
@@ -115,7 +118,7 @@ final class WideAreaSocket {
    * and then regains a quarter in 8 round trips. Any thread may call it.
    */
   boolean isRoundTripOutdated() {
-    return usesBbr && roundTripOutdated;
+    return usesBbr && carriesBacklog && roundTripOutdated;
   }
 
   /** Returns the stall that lasts at this moment, or null. Any thread may call it. */
@@ -148,7 +151,7 @@ final class WideAreaSocket {
 
   private void checkFlow() {
     checkScheduled = false;
-    if (carriesBacklog && channel.isActive()) {
+    if (carriesData && channel.isActive()) {
       updateLimits();
     }
     if (!channel.isActive() || !tryReadInfo(info) || info.unacked() == 0) {
@@ -184,9 +187,9 @@ final class WideAreaSocket {
         times.getLong(RECEIVE_WINDOW_LIMITED_OFFSET) + times.getLong(SEND_BUFFER_LIMITED_OFFSET);
     long roundTripMicros = times.getInt(ROUND_TRIP_OFFSET);
     long minRoundTripMicros = times.getInt(MIN_ROUND_TRIP_OFFSET);
+    pathQueued = roundTripMicros - minRoundTripMicros > MIN_QUEUE_MICROS + minRoundTripMicros / 8;
     bufferLimited =
-        roundTripMicros < minRoundTripMicros + minRoundTripMicros / 8 + MAX_QUEUE_MICROS_FOR_GROWTH
-            && newLimitedMicros - bufferLimitedMicros
+        newLimitedMicros - bufferLimitedMicros
                 > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
     roundTripOutdated =
         roundTripMicros
