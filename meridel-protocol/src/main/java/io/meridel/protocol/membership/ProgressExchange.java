@@ -36,6 +36,8 @@ public final class ProgressExchange {
   /** Sources with less lag are below every target of admission, and share one entry of a report. */
   private static final long SLOW_SOURCE_LAG_MICROS = 150 * MILLISECOND;
 
+  private static final int MAX_LAG_PER_LINK_QUEUE = 8;
+
   private final Context context;
   private final Links links;
   private final StreamTable streams;
@@ -215,7 +217,7 @@ public final class ProgressExchange {
                   computeLags(
                       source.getValue(),
                       lagMicros,
-                      lagMeter.getStandingLagMicros(source.getKey()))));
+                      computeLinkLagMicros(source.getKey(), source.getValue()))));
         } else {
           otherLagMicros = Math.max(otherLagMicros, source.getValue());
         }
@@ -230,7 +232,18 @@ public final class ProgressExchange {
         context.getLoad().getOwnMergeLoad());
   }
 
-  private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros, long standingLagMicros) {
+  /**
+   * A full link that drops packets delivers in bursts, between which the standing lag is 0. Its
+   * queue then shows that the link causes the lag, of which a short buffer holds only a part.
+   */
+  private long computeLinkLagMicros(String site, long lagMicros) {
+    Peer link = links.findSiteLink(site);
+    return Math.max(
+        lagMeter.getStandingLagMicros(site) - context.getLoad().computeOwnDelayMicros(),
+        link == null ? 0 : Math.min(lagMicros, MAX_LAG_PER_LINK_QUEUE * link.getQueueingDelay()));
+  }
+
+  private LoadReport.Lags computeLags(long lagMicros, long maxLagMicros, long linkLagMicros) {
     LoadSignals load = context.getLoad();
     boolean ejected = links.getState(context.getSelfId()).ejected();
     long queueLagMicros = ejected ? 0 : load.computeOwnQueueLagMicros(lagMicros, maxLagMicros);
@@ -239,7 +252,7 @@ public final class ProgressExchange {
         toCoarseMillis(ejected ? 0 : Math.max(queueLagMicros, load.getSequencingLagMicros())),
         0,
         toCoarseMillis(queueLagMicros),
-        toCoarseMillis(standingLagMicros - load.computeOwnDelayMicros()));
+        toCoarseMillis(linkLagMicros));
   }
 
   private void sendReports(long lagMicros) {
