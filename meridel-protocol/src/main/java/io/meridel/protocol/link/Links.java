@@ -308,12 +308,6 @@ public final class Links {
     return link == null ? 0 : link.getTransferAllowance();
   }
 
-  /** Returns the {@link Peer#getPathAllowance} of the link to {@code site}, or 0 without one. */
-  public long getPathAllowance(String site) {
-    Peer link = siteLinks.get(site);
-    return link == null ? 0 : link.getPathAllowance();
-  }
-
   public long getMaxPathAllowance() {
     return livePeers.stream().mapToLong(Peer::getPathAllowance).max().orElse(0);
   }

@@ -341,10 +341,7 @@ final class StreamFetch {
   }
 
   private void joinRangeFetch() {
-    // On a long path the servers of a site catch up seconds apart, and would pull each other back.
-    if (isIncomplete()
-        && !wasLiveRecently()
-        && context.getAge(caughtUpAt) >= 2 * links.getPathAllowance(stream.getSite())) {
+    if (isIncomplete() && !wasLiveRecently()) {
       startRangeFetch();
     }
   }
