@@ -105,8 +105,8 @@ final class WideAreaSocket {
 
   /**
    * Returns whether the path is full. A queue shows that. With backlog BBR also fills it, whatever
-   * the loss, unless a socket buffer stops it. Further connections would overflow the path's queue, and
-   * each would delay its batches with a small share of the rate. Any thread may call it.
+   * the loss, unless a socket buffer stops it. Further connections would overflow the path's queue,
+   * and each would delay its batches with a small share of the rate. Any thread may call it.
    */
   boolean fillsPath() {
     return usesBbr && (pathQueued || (carriesBacklog && !bufferLimited));
@@ -190,7 +190,7 @@ final class WideAreaSocket {
     pathQueued = roundTripMicros - minRoundTripMicros > MIN_QUEUE_MICROS + minRoundTripMicros / 8;
     bufferLimited =
         newLimitedMicros - bufferLimitedMicros
-                > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
+            > MIN_BUFFER_LIMITED_SHARE * (newBusyMicros - busyMicros);
     roundTripOutdated =
         roundTripMicros
             > OUTDATED_ROUND_TRIP_FACTOR * minRoundTripMicros

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.meridel.wire.peer.Lane;
 import io.meridel.wire.peer.RangeFrame;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +42,35 @@ class RangeFetchScenarioTest {
         .map(server -> merge.scenario.network.getStatistics().getSentBytes(server, Lane.BACKLOG))
         .allMatch(sentBytes -> sentBytes > 0 && sentBytes < 2 * BACKLOG_BYTES);
     merge.scenario.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void slowLinkCarriesBacklogBetweenOnePairOfServersUntilOneCrashes(int crashingSite) {
+    Settings settings = createSettings(3, 3);
+    settings.bytesPerSecond = CAPACITY / 2;
+    Merge merge = new Merge(settings);
+    List<SimulatedServer> senders = merge.simulation.getSite(1);
+    Map<Long, SimulatedServer> entryServersByRequest = new HashMap<>();
+    merge.scenario.network.setArrivalObserver(
+        (server, frame) -> {
+          if (frame instanceof RangeFrame.Request request && senders.contains(server)) {
+            entryServersByRequest.putIfAbsent(request.requestId(), server);
+          }
+        });
+
+    merge.heal.run();
+    merge.scenario.runFor(3 * SECOND);
+
+    Set<SimulatedServer> entryServers = Set.copyOf(entryServersByRequest.values());
+    assertThat(entryServers).hasSize(1);
+    int rank = senders.indexOf(entryServers.iterator().next());
+    SimulatedServer crashed = merge.simulation.getSite(crashingSite).get(rank);
+    crashed.kill();
+    merge.scenario.waitForDelivery(
+        merge.lastMessage,
+        merge.receivers.stream().filter(server -> !server.equals(crashed)).toList(),
+        2 * LIMIT_MICROS);
   }
 
   @Test
