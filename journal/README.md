@@ -90,6 +90,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Rerouting before a batch is known to be missing](hedged-rerouting.md)
 - [Lossy links and expired flows](lossy-links.md)
 - [Timeouts that follow the path, and merges against plain TCP](path-timeouts.md)
+- [One connection on slow links](one-connection-on-slow-links.md)
 - [The transport between servers](peer-transport.md)
 
 ## Storage and retention

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,16 @@ final class Concentrators {
   /** Above this rate of all links together, the work is worth spreading over the site's servers. */
   private static final double FAST_BYTES_PER_SECOND = 8e6;
 
+  /** Half of what a server with an interface of 1 Gbit/s can forward. */
+  private static final double LONG_PATH_FAST_BYTES_PER_SECOND = 60e6;
+
   private final Context context;
   private final Links links;
   private final LinkMeter meter;
   private final Map<String, Long> suspendedUntilBySite = new HashMap<>();
+
+  /** The server of each other site over which this one has last routed a request. */
+  private final Map<String, Long> entryServersBySite = new HashMap<>();
 
   Concentrators(Context context, Links links, LinkMeter meter) {
     this.context = context;
@@ -47,7 +54,7 @@ final class Concentrators {
     List<Long> servers = new ArrayList<>(path.hops());
     servers.addFirst(path.peer().getId());
     Peer concentrator =
-        links.listRelays().stream()
+        streamCandidates(site)
             .max(Comparator.comparingLong(server -> Ids.mix(Ids.hashName(site), server)))
             .map(links::find)
             .orElse(null);
@@ -75,11 +82,29 @@ final class Concentrators {
     return route == null ? direct : route;
   }
 
+  /**
+   * Another connection takes ten round trips to fill the link, so on a long path both ends keep
+   * their roles for as long as they respond, even if they are ejected.
+   */
+  private Stream<Long> streamCandidates(String site) {
+    return links.isLongPath(site)
+        ? Stream.concat(
+            Stream.of(context.getSelfId()),
+            links.getLiveSitePeers().stream().filter(Peer::isResponsive).map(Peer::getId))
+        : links.listRelays().stream();
+  }
+
   private @Nullable HolderPath routeOverSiteLink(String site, List<Long> servers) {
-    Peer link = links.findSiteLink(site);
-    return link == null || !link.isResponsive()
-        ? null
-        : new HolderPath(link, servers.subList(servers.indexOf(link.getId()) + 1, servers.size()));
+    Peer previous = links.find(entryServersBySite.getOrDefault(site, Ids.NONE));
+    Peer link =
+        previous != null && previous.isLongPath() && previous.isResponsive()
+            ? previous
+            : links.findSiteLink(site);
+    if (link == null || !link.isResponsive()) {
+      return null;
+    }
+    entryServersBySite.put(site, link.getId());
+    return new HolderPath(link, servers.subList(servers.indexOf(link.getId()) + 1, servers.size()));
   }
 
   /**
@@ -90,8 +115,7 @@ final class Concentrators {
   }
 
   private boolean isConcentrated(String site) {
-    Peer link = links.findSiteLink(site);
-    return link != null
-        && (link.isLongPath() || meter.getPeakBytesPerSecond() < FAST_BYTES_PER_SECOND);
+    return meter.getPeakBytesPerSecond()
+        < (links.isLongPath(site) ? LONG_PATH_FAST_BYTES_PER_SECOND : FAST_BYTES_PER_SECOND);
   }
 }

@@ -39,12 +39,14 @@ final class StreamMeter {
 
   /**
    * Takes the size that the end of a request announces. It precedes large answers by many round
-   * trips, in each of which a low estimate would request as much again.
+   * trips, in each of which a low estimate would request as much again. On a {@code longPath},
+   * TCP's slow start would pause if the second request waited for the first one's answers.
    */
-  void recordEnd(long byteCount, long messageCount) {
-    if (messageCount > 0
-        && byteCount > StreamBacklog.MIN_WINDOW_BYTES
-        && byteCount > StreamBacklog.MAX_BYTES_TO_ESTIMATE * messageCount * getMessageBytes()) {
+  void recordEnd(long byteCount, long messageCount, boolean longPath) {
+    boolean underestimated =
+        byteCount > StreamBacklog.MIN_WINDOW_BYTES
+            && byteCount > StreamBacklog.MAX_BYTES_TO_ESTIMATE * messageCount * getMessageBytes();
+    if (messageCount > 0 && (underestimated || (longPath && byteCount > 0 && !hasTypicalSizes()))) {
       recordAnswer(byteCount, messageCount, 1);
     }
   }

@@ -222,7 +222,10 @@ final class StreamTransfers {
     long next = end.nextSequence();
     request.heardAt = context.getNow();
     services.requests().recordEnd(request, end.byteCount());
-    meter.recordEnd(end.byteCount(), next - request.firstSequence);
+    meter.recordEnd(
+        end.byteCount(),
+        next - request.firstSequence,
+        services.links().isLongPath(request.choice.site()));
     missCount += end.outcome() == RangeFrame.Outcome.MISSING ? 1 : 0;
     if (request.isConcentrated()
         && (end.outcome() == RangeFrame.Outcome.FAILED
@@ -296,7 +299,9 @@ final class StreamTransfers {
           || (!linkBusy
               && (request.connectionLost || !peer.isLive() || peer.getEpoch() != request.epoch))) {
         cancel(request);
-      } else if (request.hasLostPeerToEjection() && hasAlternative(request)) {
+      } else if (request.hasLostPeerToEjection()
+          && !(request.isConcentrated() && services.links().isLongPath(request.choice.site()))
+          && hasAlternative(request)) {
         cancel(request);
       } else if (context.getAge(request.heardAt)
           > Timing.TRANSFER_TIMEOUT_MICROS

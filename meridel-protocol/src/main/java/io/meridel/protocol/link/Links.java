@@ -308,6 +308,11 @@ public final class Links {
     return link == null ? 0 : link.getTransferAllowance();
   }
 
+  public boolean isLongPath(String site) {
+    Peer link = siteLinks.get(site);
+    return link != null && link.isLongPath();
+  }
+
   public long getMaxPathAllowance() {
     return livePeers.stream().mapToLong(Peer::getPathAllowance).max().orElse(0);
   }
