@@ -151,6 +151,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [Check of consumer groups, the HTTP API and upgrades](check-of-groups-http-and-upgrades.md)
 - [Check of the merge rate and the site trees](check-of-merge-rate-and-site-trees.md)
 - [The reproductions of earlier bugs, run on 0.4.0](earlier-bug-reproductions.md)
+- [Independent check of 0.4.0](check-of-0.4.0.md)
 - [Reviews of changes to the fault tests](fault-test-review.md)
 - [Review of the tests that changed since 0.3.0](review-of-changed-tests.md)
 - [Contradictions in the manual of 0.2.0](contradictions-in-the-manual.md)

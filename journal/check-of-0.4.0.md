@@ -1,0 +1,103 @@
+# Independent check of 0.4.0
+
+A tester, a model that had written none of the product, checked real server processes against the brief and the manual. RESULT_SUMMARY
+
+The programs of this check are not part of the project. What lasts is in the [audit](#what-the-audit-gained).
+
+## Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| P1 | An acknowledgement needs two disks. | It names two servers, and neither was down or paused from the send to the outcome. |
+| P2, P7 | A stored message reaches every server. | Each complete subscriber has the same set, and each server's delivered and stable counts equal its size. |
+| P3, P5 | Causes come first. | No delivery precedes its producer's earlier messages or what its client had received, transitively. |
+| [Concepts](../docs/concepts.md) | A message follows what its server had delivered, also across a failover. | Clients with no subscription publish after a subscriber at their server has received a message. |
+| P4 | Exactly once. | No subscriber gets a message twice, at any server. Subject and payload have their checksum. |
+| P8 | Stability is true. | No message is both sent and reported stable inside one outage or cut. |
+| P9 | A full log refuses, and drops nothing. | Logs fill until `budget_full`. No refused message is delivered. |
+| [Retention](../docs/retention.md) | A subscriber gets everything, or an error. | Only `CURSOR_TRIMMED` may end one, after a causally closed prefix, and never a durable one. |
+| [Retained state](../docs/retained.md) | A release removes its hold. | A value is absent if a retained message of its subject follows it, and present if it follows all others. All servers agree. |
+| [Outbox](../docs/outbox.md) | A message is published if and only if its transaction commits, once and in commit order. | A counter in the app's transaction numbers the messages. |
+| [MQTT](../docs/mqtt.md) | A persistent session's hold does not follow its release. | A QoS 1 message may repeat, but not after its successor. QoS 2 never repeats. |
+| [Groups](../docs/consumer-groups.md), [HTTP](../docs/http.md), [upgrades](../docs/upgrades.md) | Those of the [earlier check](check-of-groups-http-and-upgrades.md#promises) | Its rules and its scripted cases |
+| [Changelog](../CHANGELOG.md) | Old data opens whole, and each break has a step. | See the last two parts below. |
+
+P6, P10, P11, P12 and the 10 minutes of P7 at full size were not judged here. The cores were saturated, and the audit covers them.
+
+## Method
+
+Each client writes a line for every send, outcome and delivery, with one system call, so a killed app loses none. The checker computes vector clocks from those lines, and reads no token.
+Faults are drawn from a new seed in each run.
+
+| Part | Servers | Load and faults |
+|---|---|---|
+| Merge | 4, 2 and 2, on a disk, with budgets of 64 MiB and links of 60 Mbit/s | Twice, all sites are isolated until each has a full log. After the heal, each fault waits until the backlog flows: kills of holders, of a receiving site and of all, a pause and a cut. Then a disk is replaced. |
+| Power loss | 3, 2 and 2, each on an ext4 image | The same without the replacement. Each kill also drops the unsynced writes. No earlier check of the bulk path had this. |
+| Failover | 2 × 3 | 36 Java clients and 6 MQTT sessions at QoS 2, half of the former with another site second in their list. Kills, pauses, cuts through sites, and pauses 0.1 to 0.3 s after a cut. |
+| Late hold | 1 × 4 | A large hold is on a slow link when its server is cut off. The session resends and releases it elsewhere, and the cut heals at once. Then 16 sessions under random faults. |
+| Outbox | 2 × 2 | `FileOutbox` with `enqueue` and with `publish`, and two relays each on SQLite and PostgreSQL, with rollbacks. Apps are killed, paused and moved, and PostgreSQL crashes, while servers fail. |
+| Clients and groups | 2 × 3 | Two Python, two TypeScript and one plain HTTP client, three groups and an exclusive subscription. Servers and members fail. |
+| Upgrade | 4 and 2, with TLS | From 0.3.0 by halves under holds and releases, and finalization with servers down |
+| Directories | 2 × 2, with TLS | 0.1.0, 0.2.0 and 0.3.0 are killed with unmerged, named and held messages, the last two with trimmed logs. Their cursors, tokens, durable subscriptions, users and retained values must be exact, and the history again after finalization and a crash. |
+| Changelog | | Each command, option, public method of the client, status field and metric that 0.3.0 documents and 0.4.0 lacks must be named. The tester also read the differences between the two manuals. |
+
+## Does it detect violations?
+
+Each run plants a loss, a duplicate and a wrong order in its own record, and where they apply a late hold, a stale and a missing value, and a stale owner of a partition. It fails unless each is reported.
+
+That tests the checker, but not the faults. So the runs were repeated against servers with one mechanism switched off.
+
+| Switched off | Part | Result |
+|---|---|---|
+| `DEDUPLICATE` | Outbox | 350 repeated messages at one subscriber |
+| `DEPEND_ON_CLIENT_TOKEN` | Clients | 15 messages out of order at one subscriber |
+| The sync of files | Power loss | Three servers no longer started. |
+| `FOLLOW_PREVIOUS_SITE` | Failover | **Not detected at first.** Then 111 and more messages out of order. |
+| The fence of the [late hold](bugs/late-hold-of-a-cut-off-server.md) | Late hold | **Not detected at first.** Then 4 late holds in 13 rounds. |
+
+- A client that publishes every 40 ms always has a fresh answer from its server, so its failover needs no barrier. Quiet clients and a pause right after a cut reach the case.
+- Random faults never produced a late hold, nor did 27 directed rounds with a cut under 0.8 s after the hold, nor a long round trip. The frame must have been arriving for over a second, which raises its connection's timeout.
+
+## Results
+
+RESULT_TABLE
+
+## Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | An [interrupted finalization](bugs/interrupted-finalization.md) still raised the feature level. | Fixed |
+| 2 | The changelog had no step for the field `firstToken` of `publish --jsonl`. | Added |
+| 3 | A filtered subscriber with all four addresses of its site got `CURSOR_TRIMMED` in a merge, after two of those servers were killed and a third was paused. Its prefix was right. | Announced, and within the limits of the manual. The cause was not established. |
+| 4 | The audit ignored the gap event of a subscriber whose first subscription came after trimming, and reported 2,972 false violations of P5. | Fixed in the recorder |
+
+The tester's own checker once reported 758 wrong orders for the TypeScript client. It had sorted the sends of one millisecond arbitrarily.
+
+## What the audit gained
+
+The recorder now also has a numbered HTTP publisher, an HTTP subscriber and a consumer group, and `bin/audit-local` kills servers right after a heal. None needed a new check:
+the group's members commit with a compare-and-set of one cursor, so their commits must look like one subscription.
+
+On 2 × 2 servers with two cuts, two kills and a pause, 55,764 messages passed every check but P6, which had 1,078 ms in one interval. On 3 × 3 servers and the same 4 cores,
+the recorder's two socket threads got under 2% of a core each, and its new subscriptions timed out. That run missed most limits of time, and showed finding 4.
+
+## The two checkers stay
+
+`meridel-checker` and `meridel-audit` look like two copies of one thing, and were compared for a merger.
+
+| | `meridel-checker` | The audit's checker |
+|---|---|---|
+| Users | The simulator, the process tests, the load generator and the benchmarks | `bin/audit` |
+| Input | A stamp in each payload, checked on arrival | A file of every send and delivery |
+| Memory | A counter for each client, which a billion messages need | 12 GB for 10 million messages |
+| Causes | Direct ones that the sender saw | Also transitive ones through unmatched messages, and those through the server |
+| Faults | Unknown to it | It judges each interval by the log of faults. |
+
+The first cannot do the second's checks, and the second cannot run at the first's scale. The load generator and the benchmarks already share the stamp and its checker, apart from two benchmarks that compute the expected message instead.
+The audit's two fault runners share their log's format. One drives the proxy of a local cluster, and the other a host's routes.
+
+## Open
+
+- `QosOrderTest.cutOffServerStoresNoHoldOfAPersistentSessionAfterItsRelease` passed in all 6 cases without the fence, on busy cores. With its wait raised from 0.5 to 1.5 s, 1 of 6 failed. The fix needs a deterministic test.
+- Finding 3.
+- Not run: more than 9 servers, budgets with bulk writes of 32 MiB, damaged files, skewed clocks, a restored outbox, and MQTT subscribers outside the audit.
