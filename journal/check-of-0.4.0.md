@@ -1,6 +1,7 @@
 # Independent check of 0.4.0
 
-A tester, a model that had written none of the product, checked real server processes against the brief and the manual. RESULT_SUMMARY
+A tester, a model that had written none of the product, checked real server processes against the brief and the manual. No stored message was lost, repeated or misordered, and no server crashed.
+It found one wrong effect of a command, which is fixed, and subscriptions that end with `CURSOR_TRIMMED` after two faults in a merge.
 
 The programs of this check are not part of the project. What lasts is in the [audit](#what-the-audit-gained).
 
@@ -33,7 +34,7 @@ Faults are drawn from a new seed in each run.
 |---|---|---|
 | Merge | 4, 2 and 2, on a disk, with budgets of 64 MiB and links of 60 Mbit/s | Twice, all sites are isolated until each has a full log. After the heal, each fault waits until the backlog flows: kills of holders, of a receiving site and of all, a pause and a cut. Then a disk is replaced. |
 | Power loss | 3, 2 and 2, each on an ext4 image | The same without the replacement. Each kill also drops the unsynced writes. No earlier check of the bulk path had this. |
-| Failover | 2 × 3 | 36 Java clients and 6 MQTT sessions at QoS 2, half of the former with another site second in their list. Kills, pauses, cuts through sites, and pauses 0.1 to 0.3 s after a cut. |
+| Failover | 2 × 3 | 36 Java publishers and 6 MQTT sessions at QoS 2, many of the former with another site second in their list. Kills, pauses, cuts through sites, and pauses 0.1 to 0.3 s after a cut. |
 | Late hold | 1 × 4 | A large hold is on a slow link when its server is cut off. The session resends and releases it elsewhere, and the cut heals at once. Then 16 sessions under random faults. |
 | Outbox | 2 × 2 | `FileOutbox` with `enqueue` and with `publish`, and two relays each on SQLite and PostgreSQL, with rollbacks. Apps are killed, paused and moved, and PostgreSQL crashes, while servers fail. |
 | Clients and groups | 2 × 3 | Two Python, two TypeScript and one plain HTTP client, three groups and an exclusive subscription. Servers and members fail. |
@@ -56,11 +57,29 @@ That tests the checker, but not the faults. So the runs were repeated against se
 | The fence of the [late hold](bugs/late-hold-of-a-cut-off-server.md) | Late hold | **Not detected at first.** Then 4 late holds in 13 rounds. |
 
 - A client that publishes every 40 ms always has a fresh answer from its server, so its failover needs no barrier. Quiet clients and a pause right after a cut reach the case.
-- Random faults never produced a late hold, nor did 27 directed rounds with a cut under 0.8 s after the hold, nor a long round trip. The frame must have been arriving for over a second, which raises its connection's timeout.
+- Random faults never produced a late hold, nor did about 30 directed rounds with a cut under 0.8 s after the hold, nor a long round trip. The frame must have been arriving for over a second, which raises its connection's timeout.
 
 ## Results
 
-RESULT_TABLE
+The last whole run was of 882ed849, and took 475 s on 16 shared cores. All parts passed.
+
+| Part | Seed | Messages | Deliveries | Faults | Remark |
+|---|---|---|---|---|---|
+| Merge | 564846 | 117,967 | 1,423,824 | 13, of which 8 in mid-merge | Backlogs of 146 and 145 MiB. Two subscriptions ended (finding 3). |
+| Power loss | 769392 | 100,947 | 1,105,082 | 12, of which 8 in mid-merge | Backlogs of 122 and 119 MiB |
+| Failover | 669709 | 52,355 | 628,260 | 21 | 5,178 outcomes came from another server, and 6,921 messages were held. |
+| Late hold | 770995 | 2,276 | 11,540 | 17 | 32 repeats at QoS 1, and none after its successor |
+| Outbox | 466733 | 14,755 | 84,535 | 10, and 19 of apps and the database | |
+| Clients and groups | 918909 | 5,434 | 59,774 | 9, and 17 of members | 264 assignments |
+
+The scripted parts had 38 conditions for the upgrade, 73 for the directories, 14 for the changelog, and 113 for HTTP, permissions and groups. Of 871 public names of 0.3.0, 30 are gone.
+
+An earlier whole run, of 7fff2d29, failed in one part: a QoS 2 message was delivered twice. The tester's client had created its session during a split, and then resent on the other side, where a new session gets Session Present 0.
+MQTT forbids that resend. The sessions now start before the faults, and the client fails if it ever loses one. The manual has the case.
+
+**The check missed a wrong order** that `OutboxTest` found at the same time: an [entry that the relay finds before its enqueue returns](bugs/outbox-entry-found-before-its-server-is-noted.md). Its outbox apps have no causes that pass only through their server.
+
+The outbox and failover parts passed again on 19691697, which has that fix.
 
 ## Findings
 
@@ -68,7 +87,7 @@ RESULT_TABLE
 |---|---|---|
 | 1 | An [interrupted finalization](bugs/interrupted-finalization.md) still raised the feature level. | Fixed |
 | 2 | The changelog had no step for the field `firstToken` of `publish --jsonl`. | Added |
-| 3 | A filtered subscriber with all four addresses of its site got `CURSOR_TRIMMED` in a merge, after two of those servers were killed and a third was paused. Its prefix was right. | Announced, and within the limits of the manual. The cause was not established. |
+| 3 | Filtered subscribers [end with `CURSOR_TRIMMED`](bugs/trimmed-after-two-faults.md) after a kill and a pause in a merge. | Open |
 | 4 | The audit ignored the gap event of a subscriber whose first subscription came after trimming, and reported 2,972 false violations of P5. | Fixed in the recorder |
 
 The tester's own checker once reported 758 wrong orders for the TypeScript client. It had sorted the sends of one millisecond arbitrarily.
@@ -100,4 +119,5 @@ The audit's two fault runners share their log's format. One drives the proxy of 
 
 - `QosOrderTest.cutOffServerStoresNoHoldOfAPersistentSessionAfterItsRelease` passed in all 6 cases without the fence, on busy cores. With its wait raised from 0.5 to 1.5 s, 1 of 6 failed. The fix needs a deterministic test.
 - Finding 3.
+- Give the outbox apps causes that pass only through their server.
 - Not run: more than 9 servers, budgets with bulk writes of 32 MiB, damaged files, skewed clocks, a restored outbox, and MQTT subscribers outside the audit.
