@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,7 +298,7 @@ public final class Links {
   }
 
   public long getMaxRoundTrip() {
-    return livePeers.stream().mapToLong(Peer::getRoundTrip).max().orElse(0);
+    return streamPathPeers().mapToLong(Peer::getRoundTrip).max().orElse(0);
   }
 
   /**
@@ -314,7 +315,20 @@ public final class Links {
   }
 
   public long getMaxPathAllowance() {
-    return livePeers.stream().mapToLong(Peer::getPathAllowance).max().orElse(0);
+    return streamPathPeers().mapToLong(Peer::getPathAllowance).max().orElse(0);
+  }
+
+  /**
+   * Returns the live peers whose delays stand for their paths. The long cycles of a server that is
+   * catching up look like a slow path, and would lengthen the timeouts of all its neighbours.
+   */
+  private Stream<Peer> streamPathPeers() {
+    return livePeers.stream()
+        .filter(
+            peer ->
+                peer.isLocal()
+                    || peer.getState().ready()
+                    || peer.equals(siteLinks.get(peer.getInfo().site())));
   }
 
   private Peer getOrCreate(ServerInfo info) {

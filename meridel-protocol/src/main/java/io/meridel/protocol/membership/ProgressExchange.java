@@ -38,6 +38,9 @@ public final class ProgressExchange {
 
   private static final int MAX_LAG_PER_LINK_QUEUE = 8;
 
+  /** In report intervals. It bounds the wait of a starting server for a neighbour's first report. */
+  private static final int MAX_REPORT_PERIOD = 12;
+
   private final Context context;
   private final Links links;
   private final StreamTable streams;
@@ -63,6 +66,7 @@ public final class ProgressExchange {
   private long sampledViewId;
   private long unsettledAt;
   private long reportedAt;
+  private long reportCount;
   private long reportedToLeaderAt;
   private long refreshedAt;
 
@@ -256,6 +260,7 @@ public final class ProgressExchange {
   }
 
   private void sendReports(long lagMicros) {
+    reportCount++;
     LoadReport load = createLoadReport(lagMicros);
     updateTables();
     if (election.isLeader()) {
@@ -266,7 +271,7 @@ public final class ProgressExchange {
     boolean leaderReportDue = isReportToLeaderDue(lagMicros);
     for (Peer peer : links.getLivePeers()) {
       boolean due =
-          !peer.getState().ready()
+          (!peer.getState().ready() && isTurnToReport(peer))
               || (peer.isLocal()
                   && peer.isLeader()
                   && (leaderReportDue || !election.isLedBy(peer)));
@@ -275,6 +280,17 @@ public final class ProgressExchange {
             peer, aggregator.getOwnTable(), delta -> createSummary(peer, load, delta));
       }
     }
+  }
+
+  /**
+   * A server of a small site is the counterpart of several in this one. They take turns, so that it
+   * gets no more reports while it starts than a server of a large site.
+   */
+  private boolean isTurnToReport(Peer peer) {
+    int ownSize = links.getRoster().getSiteMembers(context.getSelf().site()).size();
+    int peerSize = links.getRoster().getSiteMembers(peer.getInfo().site()).size();
+    long period = Math.clamp(ownSize / Math.max(1, peerSize), 1, MAX_REPORT_PERIOD);
+    return (reportCount + links.getRank()) % period == 0;
   }
 
   private void updateTables() {

@@ -11,6 +11,7 @@ import io.meridel.protocol.link.Links;
 import io.meridel.protocol.link.Peer;
 import io.meridel.protocol.runtime.Context;
 import io.meridel.protocol.runtime.SyncQueue;
+import io.meridel.protocol.runtime.Timing;
 import io.meridel.protocol.stream.StreamState;
 import io.meridel.protocol.stream.StreamTable;
 import io.meridel.protocol.view.CurrentView;
@@ -24,6 +25,7 @@ import io.meridel.wire.WorkCounter;
 import io.meridel.wire.peer.ReplicationFrame;
 import io.meridel.wire.peer.ReplicationFrame.StreamProgress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +53,8 @@ public final class Replicator {
   private final Set<StreamState> syncedStreams = new LinkedHashSet<>();
   private final Set<StreamState> custodyStreams = new LinkedHashSet<>();
   private final Set<Peer> disconnectedPeers = new LinkedHashSet<>();
+  private final Set<StreamState> expandedStreams = new HashSet<>();
+  private long expandedSince;
   private long custodianAt;
   private long unsyncedBacklogBytes;
 
@@ -111,7 +115,7 @@ public final class Replicator {
 
   /** Notes that another server has delivered {@code compact}, so two copies of it existed. */
   public void onDeliveredElsewhere(Frontier compact) {
-    Frontier delivered = streams.expandUndelivered(compact);
+    Frontier delivered = expandOnce(compact);
     onAvailable(delivered);
     delivered.forEach((stream, sequence) -> streams.get(stream).advanceCommitted(sequence));
     if (context.isEnabled(Rule.DELIVERY_ELSEWHERE_PROVES_COPY)) {
@@ -273,6 +277,21 @@ public final class Replicator {
 
   public boolean isRelay() {
     return replicationSender.isSending() || backlog.isSending();
+  }
+
+  /**
+   * Follows the opening frontier of each undelivered stream once in an interval. Far behind, those
+   * are many, and each report of each neighbour implies them all.
+   */
+  private Frontier expandOnce(Frontier compact) {
+    if (context.getAge(expandedSince) >= Timing.RETRY_INTERVAL_MICROS) {
+      expandedSince = context.getNow();
+      expandedStreams.clear();
+    }
+    return streams.canExpand(compact)
+        ? compact
+        : streams.expand(
+            compact, stream -> stream.getDeliveryAppended() > 0 || !expandedStreams.add(stream));
   }
 
   private void updateWatches() {
