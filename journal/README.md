@@ -81,6 +81,7 @@ Single bugs are in [bugs/](bugs/), under their ids.
 - [1,000 servers did not form a view](leader-storm.md)
 - [Leadership that lag cannot multiply](leadership-and-lag.md)
 - [A collapse that outlived its cause](overload-collapse.md)
+- [Flapping and overload on 320 machines](flapping-and-overload.md)
 - [Progress reports without expansion](progress-tables.md)
 - [Sites of 23 servers, and 320 servers](large-sites.md)
 - [When a restarted server is ready](readiness.md)

@@ -90,7 +90,7 @@ Runs with slow subscribers and an earlier backlog did not finish.
 
 ## Open
 
-- Flapping at the peak has not been shown to keep p99 under 1 s, nor an overload to end in one view within 5 s. Both need a run without earlier backlog.
+- Flapping at the peak does not keep p99 under 1 s, and an overload does not end in one view within 5 s. See [the run without earlier backlog](flapping-and-overload.md).
 - Starved hosts still cause a view every few seconds.
 - A leader recomputes all rows when a member or group changes its state, which takes time in proportion to streams times groups.
 - A previous server that cannot answer still costs a round, and after 3 s a barrier at each server that takes its clients.

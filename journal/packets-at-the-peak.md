@@ -58,3 +58,27 @@ The client handed each next batch to another thread, although the listener's thr
 | From 12 batches on | 4.49, 3.78, 4.14; 4.73, 4.06, 4.57 |
 
 That is 9% in the mean, from fewer wake-ups and buffers. We had expected a cached buffer to speed up zstd itself, and its time did not change.
+
+## On machines
+
+Medians of the hosts outside the hot site at 150,000 msg/s, in cores. Each row is one run on other hosts, and other commits differ too. Two runs of the earlier code on 160 hosts differed by 0.1 cores, so only the cycles above are compared on equal machines.
+
+| Hosts | Code | Seconds | Server without compilers | Its protocol thread | Apps | Tunnels and the rest | Control sent in the site, KB/s |
+|---|---|---|---|---|---|---|---|
+| 160 | Before | 40 to 49 | 0.70; 0.81 | 0.32; 0.36 | 0.84; 0.91 | 1.20; 0.99 | 57; 60 |
+| 160 | With all three changes | 40 to 49 | 0.62 | 0.26 | 0.70 | 0.94 | 29 |
+| 320 | Before | 42 to 54 | 0.68 | 0.34 | 0.66 | 0.93 | 60 |
+| 320 | With all three changes | 41 to 49 | 0.67 | 0.30 | 0.68 | 0.87 | 45 |
+| 320 | The same run | 430 to 448 | 0.65 | 0.31 | 0.57 | 0.90 | 42 |
+
+**The goal of 0.45 cores is missed,** and on 320 hosts the gain is within the hosts' differences. We had estimated 80 µs of the tunnels for each packet, and so 0.2 cores for the offers and credits. They saved at most 0.06 there.
+A local comparison with 17 servers on 5 cores was saturated, and shows only that the checker found no violation.
+
+Of the last row's 0.65 cores, client sockets take 0.13, peer sockets 0.09 and the log writer 0.04, mostly to copy 85 MB/s four times. The protocol thread still takes 0.17 at 5,000 msg/s.
+Its profile is flat: ticks and tasks take a quarter each, and no other part over an eighth. So the goal needs a protocol thread of about 0.1 cores, which no batching within today's latency reaches.
+
+## Open
+
+- Pings are now over half of the control frames, because 23 rotated trees make every site peer a neighbour. With two trees that all streams share, a server would have about four.
+- A publish costs about 90 µs of a server's client threads, by the difference between the hot site and the others.
+- Huge pages for an app's heap saved 4 to 5% of a subscriber in three intervals of three. The load generator does not use them.

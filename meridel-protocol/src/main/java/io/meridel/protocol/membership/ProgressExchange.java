@@ -38,7 +38,9 @@ public final class ProgressExchange {
 
   private static final int MAX_LAG_PER_LINK_QUEUE = 8;
 
-  /** In report intervals. It bounds the wait of a starting server for a neighbour's first report. */
+  /**
+   * In report intervals. It bounds the wait of a starting server for a neighbour's first report.
+   */
   private static final int MAX_REPORT_PERIOD = 12;
 
   private final Context context;
