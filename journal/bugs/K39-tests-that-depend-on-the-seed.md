@@ -32,3 +32,5 @@ These pass at their own seed. None of their failures lost or misordered a messag
 passed with its rule disabled, where it requires a violation.
 
 `--full-logs --seed 910161` at d8fd6109 also misses the 30 s. A server that was alone in its view merged at 14 KiB/s for 15 s, at a congestion of 295%, after it had resent unacknowledged runs. It then waited for the search for a damaged batch, which takes 10 s.
+
+So does `--full-logs --seed 930008` at 58e3760f. Two servers waited 34 s for the merge rate, while the others' logs were full. We did not check whether it ends.
