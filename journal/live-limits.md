@@ -3,7 +3,7 @@
 ## Problem
 
 Four targets were missed or unmeasured: twice Kafka's rate, 10,000 apps in every trial, 1 ms for one publish, and 0.45 cores for a server of the 320. **Only the second is now met,** and no change of the product caused that.
-[The manual](../docs/benchmarks.md#live-results) has the commands and every run. The experiments' switches are in commit 1be61b30.
+[The manual](../docs/benchmarks.md#live-results) has the commands and every run. The experiments' switches are in commits 1be61b30 and 69525706.
 
 Local work had 4 cores, of which the hypervisor withheld up to 59%. Two clusters therefore ran at the same time on the same cores, or one cluster changed a switch every 5 s. The other figures are from 32 idle cores.
 
@@ -72,7 +72,13 @@ At 650,000 msg/s, after 65 s of that load, in three runs:
 
 The servers' copies take 3 µs on cached bytes (`bin/benchmark copies`), and 17 µs here, where each pass reads what another core wrote. At 30.7 µs, 32 fully busy cores would carry 1.04 million msg/s. We sustain 784,000 to 824,000, and twice Kafka's best is 1.15 million.
 So even perfect use of the cores would miss it. Compression costs nothing on these payloads. Removing the protocol threads and the encoders altogether would save a tenth. What remains is to send without a copy, which
-[gained 4 to 11% at best](bulk-live.md#not-kept) and excludes TLS. Nothing was made faster.
+[gained 4 to 11% at best](bulk-live.md#not-kept) and excludes TLS.
+
+[Sends without a copy](zero-copy-sends.md) then did that for all five sends of the servers. They sustain 835,000 to 892,000 msg/s at 16.2 µs, beside Kafka's 365,000 to 455,000. **That is 1.83 times, and still a miss.** The ratio had been 1.37, and most of the change is
+Kafka's slower runs: against its earlier 574,000 it is 1.46. Kafka also missed the limit on p99 by only 130 ms in a trial that delivered 491,000.
+
+What stands in the way, at an offered million: a message takes 27 µs, and 25 cores are busy. The apps take 9 µs, the servers' sockets 11, the logs 2 and the protocol threads 1.6. Six receives, three writes and the client's send still copy.
+The same load passes when the sockets do not pace, at 24 to 25 µs.
 
 ## One publish
 
@@ -81,28 +87,32 @@ and two syncs add 0.7 ms. Three of the wake-ups are the query's, and four the di
 
 On cores of which half were withheld, a publish took 7 to 24 ms. We blamed the [longer cycles of contended hosts](cycle-moderation.md#contended-hosts), which was wrong: scaling those with the message rate gave 12 to 24 ms, against 7 to 23 beside it.
 
+A profile of the servers gave the protocol threads 58% of the time: about 1 ms for each message, in flat code that is cold after each sleep. The three servers have 20 to 23 wake-ups for a message, and C2 was still compiling after 50 s.
+
+| Change | Medians at the three servers, ms | Kept |
+|---|---|---|
+| No sleep for a cycle interval under 150 µs; two clusters side by side, measured twice | 1.10, 1.02, 0.90; 1.09, 1.07, 0.82 before. 1.04, 1.01, 0.85; 0.96, 1.01, 0.83 after. | Yes, although the final figures show no gain |
+| The publishing thread writes the query itself, which saves one wake-up | 0.98, 0.99, 0.85; 1.11, 1.03, 0.89 before. 1.06, 1.01, 0.87; 1.15, 1.09, 0.95 after. | No |
+
+**The target stays missed:** 0.84 to 1.18 ms on tmpfs, and 1.59 to 2.32 ms on ext4. The server that was measured last is always the quickest. It has fewer wake-ups, so it is probably the sequencer, and the compiler is not the cause.
+
 ## Each interface
 
-Release 0.3.0 and 0.4.0 each had three servers and 12 apps, at the same time on the same 4 busy cores. Each app publishes 2 KiB to the next, as fast as a window of 250 ms allows. Cells are the servers' CPU time in µs a message, in three consecutive
-trials of 5 s after a warm-up. The compilers were still working, so only the comparison counts.
+[The manual](../docs/benchmarks.md#each-interface) has the table. Four clusters ran at once, each on 8 of 32 idle cores. An earlier comparison on 4 busy cores had found nothing slower than 0.3.0, which was wrong. The first run on idle cores found three:
 
-| Interface | 0.3.0 | 0.4.0 |
-|---|---|---|
-| Java client | 87, 80, 59 | 120, 59, 46 |
-| TLS | 166, 136, 128 | 109, 96, 67 |
-| Retained | 129, 100, 91 | 89, 80, 58 |
-| Durable, each message acknowledged | 668, 409, 356 | 200, 117, 89 |
-| MQTT, clean sessions, QoS 0 | 68, 67, 61 | 55, 42, 41 |
-| QoS 1 | 74, 72, 62 | 59, 42, 46 |
-| QoS 2 | 75, 68, 62 | 50, 48, 53 |
-| MQTT, persistent sessions, QoS 1 | 117, 144, 120 | 111, 93, 78 |
-| QoS 2 | 741, 636, 540 | 358, 389, 466 |
+| Interface | 0.3.0, thousand msg/s | Before | Cause and change | That change alone, one run |
+|---|---|---|---|---|
+| File outbox, against a named producer | 224, 240, 234 | 152, 152, 126 | On a quick disk the relay made a query, a write and a run for every few messages. With two runs in flight it now waits 2 ms between writes, like the plain client. | 124 to 177 |
+| Persistent MQTT sessions, QoS 2 | 66, 66, 69 | 63, 64, 56 | A window of 256 exchanges passes in several writes of the session. It is now 512, with 1 MiB of staged messages. Why it had become slower is not known. | 52 to 63; 51 with only the staged bytes |
+| Retained | 158, 170, 166 | 168, 158, 148 | Every batch was zstd, and each server decompressed it twice. It now stays uncompressed when compression does not pay. | Not run side by side |
 
-Only the first trial of the Java client was slower. Two earlier attempts ran the versions in turn, locally and on 32 cores of an overloaded host. Their rates changed up to sevenfold between runs of one version, and show nothing.
+Now every median is at least that of 0.3.0, apart from two with 3,000 apps: retained messages have 24 against 27, and MQTT 77 against 81. Their ranges overlap. On those 8 cores, 192 apps with batches of 100 small messages published 1.06 to 1.23 million msg/s
+over HTTP, and 1.65 to 1.87 million with the Java client.
 
 ## Open
 
-- Reno inside a site, huge pages for the buffer pool (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) and batches of 1 MiB have switches, but were not measured. Earlier runs suggest [5 to 13%](bulk-live.md#not-kept) for the first, and [1 to 3%](live-speed.md#tried-without-a-gain) for the second.
-- Offered about 18% more than it sustains, the cluster delivers 744,000 to 756,000 msg/s, which is 5 to 10% less.
+- Offered about 15% more than it sustains, the cluster carries 800,000 to 898,000 msg/s, which is up to 10% less.
+- A retained run is copied into its envelope twice, once on the protocol thread.
+- The driver of the table of interfaces is not part of the project.
 - A tick of 40 ms in large clusters would save about 0.04 cores. Several timers assume 20 ms.
 - The hot site's servers take 0.36 cores for client sockets, since no thread has enough sockets for `PollModerator`.
