@@ -77,7 +77,8 @@ A loop that wrote and synced 4 MiB at a time, three times each on a busy disk, c
 | The same, with the first half synced by another thread | 2.5 to 2.9 | The wait for the sync did not fall. |
 | The same, into the blocks of a reused file | 1.5 to 1.7 | It needs a new format, and keeps a spare file. |
 
-The file is also rewritten at 22 times its pending bytes in place of 10, since the relay waits for that copy.
+The file is also rewritten at 22 times its pending bytes in place of 10, since the relay waits for that copy. With both changes, at 19691697, nine rounds on 32 idle cores reached
+**74 to 91% at 2 KiB** (median 84%) of 375,000 to 442,000, and 77 to 102% at 100 bytes. The two versions ran an hour apart and not alternately, and the share of each change was not measured.
 
 ## Evidence
 
@@ -95,14 +96,13 @@ Seeds 500001..507200 then had one failure, 502206, whose outbox never drained. A
 position to 187. Only an active relay forgot its queried position, so every later write was rejected. `OutboxRelayTest` fails without the fix.
 
 Seeds 600001..610000 had one more, 606214: a message preceded one that its server had delivered before the `enqueue`, and that its app had not read. An assignment omits the dependency of the
-earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment. With both fixes, 10,000 fresh seeds pass: 700001..710000. With entry marks, at 3e4a622e, so do 810001..820000.
+earlier ones, whose outcomes imply it. A discarded message has no outcome, so its dependency now passes to the next assignment. With both fixes, 10,000 fresh seeds pass: 700001..710000. With entry marks, at 3e4a622e, so do 810001..820000. So do 930001..940000 at e3ee7729, and 950001..951500 at 19691697.
 
 SQLite's `SQLiteDataSource` ignores `transaction_mode` in the URL. With `IMMEDIATE`, its `commit()` starts and locks the next transaction, so the store commits by `setAutoCommit(true)`.
 
 ## Open
 
-- At 2 KiB the rate with an outbox on disk has no margin over the aim of 70%, and a faster plain client lowers the share. The file only appends, so each page is
-  allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
+- The file only appends, so each page is allocated and freed once. Reusing the replaced file would avoid that, and needs a generation in each record's checksum.
 - A repeated hold that is concurrent with its release, or follows it, stays in the retained state.
 - A discard repeats later messages if a server had stored them and the answer was lost. No client can tell that case while the server is unreachable.
 - After a restart between two retained entries, the second replaces the whole past of the first. Entry marks cannot narrow that, since most published messages have no entry id.
