@@ -36,6 +36,9 @@ final class EventPrinter implements SubscriptionListener {
   private final boolean printsProgress;
   private boolean awaitsState;
 
+  /** {@link #finished} does not show a failure that follows {@link #stop}. */
+  private boolean commandFailed;
+
   /** A writer drops the bytes of a failed write, so no later flush may report success. */
   private @Nullable IOException outputFailure;
 
@@ -100,7 +103,7 @@ final class EventPrinter implements SubscriptionListener {
                     + new String(message.getPayload(), StandardCharsets.UTF_8));
           }
         });
-    if (finished.isCompletedExceptionally()) {
+    if (commandFailed || finished.isCompletedExceptionally()) {
       return false;
     }
     lastMessage = message;
@@ -298,6 +301,7 @@ final class EventPrinter implements SubscriptionListener {
     try {
       command.run(message, assignment);
     } catch (IOException e) {
+      commandFailed = true;
       finished.completeExceptionally(e);
     }
   }

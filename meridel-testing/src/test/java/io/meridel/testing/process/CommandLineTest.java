@@ -240,6 +240,10 @@ class CommandLineTest {
     assertThat(getFields(failing.finish(1), "payload")).containsExactly("hold-0", "hold-1");
     assertThat(Files.readString(failing.errorFile())).contains("exited with 1");
 
+    // Ctrl-C signals both processes, and the command may fail only after subscribe has stopped.
+    startCommand("subscribe", server, "--durable=w", "--exec=kill -TERM $PPID; sleep 1; exit 1")
+        .finish(143);
+
     RunningCommand reader =
         startCommand("subscribe", server, "--jsonl", "--durable=w", "--ack=stdin", "--count=3");
     waitUntil("three messages are printed", () -> reader.countLines() == 3);
