@@ -48,7 +48,7 @@ Expiring all flows fails the link, so the views split for about a second. The un
 
 ## Cold JVMs and loss, apart
 
-`bin/lossy-run` now repeats these runs; `docs/routing.md` has their figures. On 12 cores of a busy machine, a step from idle to 30,000 msg/s of JSON on new JVMs, one run each:
+`bin/lossy-run` now repeats these runs; [earlier figures](earlier-figures.md) has their results. On 12 cores of a busy machine, a step from idle to 30,000 msg/s of JSON on new JVMs, one run each:
 
 | Loss | Refused | Seconds until p99 stays under 1 s |
 |---|---|---|

@@ -148,12 +148,9 @@ which is within the runs above, and `large-messages-1M` had 0.76 and 1.30, with 
 
 ## Open
 
-- Expired flows may take about 100 ms longer to replace, since the other connections of a peer now open only after the race. One run does not separate that from noise.
 - 1% loss at 30,000 msg/s is not shown. One run of eight JVMs on 4 shared cores had a p99 of 28 s, which says little.
-- Failover against 0.3.0 is not shown either. On those cores, the quietest of four pairs had 600 to 764 ms against 664 to 829, and another 2,126 to 2,575 against 1,125 to 1,849.
-- The matrix has not run in full on the present code, and `80ms-1G` not again. Cells miss in some runs. In a failed run of `large-messages-1M`, the batches were recent enough for the live lane, and the receiving site's view split.
+- Cells miss in some runs. [One connection on slow links](one-connection-on-slow-links.md) has the later runs of the matrix, of loss and of failover.
 - A new detour gets a full first window. One of 125 KB/s was asked for 860 KB before it counted as narrow, and the direct link then idled for about 2 s.
-- The owners of a site take equal shares, while BBR divides a link unequally among their connections. That may be why a long link was at times half idle with no queue.
 - Messages of 1 MB at 4 Mbit/s take 2.2 s, close to the 3 s at which a member leaves its view. Three runs on overloaded cores had 1 to 4 view changes, and the last two 1.4 and 1.5 times the payload. In those two, the connections of the server that sent little were replaced twice. Of six later runs, two passed with 1.1 times and no view change. Four, beside two other clusters, had 2 to 5 view changes and 1.6 to 1.8 times; the logs of two show task waits of 55 to 205 ms.
   On 10 idle cores, three runs of ef88eaf4 had no view change and 1.1 times the payload.
 - `restartDuringMergeDelaysNothingBetweenConnectedSites` depends on its seed: 1 of 4 failed before the changes to the window, and 2 of 3 after them. The narrow site abandons

@@ -27,3 +27,5 @@ On real processes with 10 Mbit/s and 80 ms, a publisher offered 24 Mbit/s for 40
 
 `DelayBoundScenarioTest.fullLinkBetweenTwoSitesThrottlesTheBulkPublisher` failed before: all 200 light messages were over 1 s late.
 `slowDisksOfOneOfTwoSitesDoNotThrottleTheOther` fails with the first attempt.
+
+A link that drops packets needed [a further signal](../one-connection-on-slow-links.md#a-publisher-that-exceeds-the-link), and at 2 Mbit/s the view still splits.
