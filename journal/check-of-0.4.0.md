@@ -1,7 +1,7 @@
 # Independent check of 0.4.0
 
-A tester, a model that had written none of the product, checked real server processes against the brief and the manual. No stored message was lost, repeated or misordered, and no server crashed.
-It found one wrong effect of a command, which is fixed, and subscriptions that end with `CURSOR_TRIMMED` after two faults in a merge.
+A tester, a model that had written none of the product, checked real server processes against the brief and the manual. The servers lost, repeated and misordered no message, and none crashed.
+It found two defects of commands, of which one lost a message. Both are fixed. It also found subscriptions that end with `CURSOR_TRIMMED` after two faults in a merge.
 
 The programs of this check are not part of the project. What lasts is in the [audit](#what-the-audit-gained).
 
@@ -61,7 +61,7 @@ That tests the checker, but not the faults. So the runs were repeated against se
 
 ## Results
 
-The last whole run was of 882ed849, and took 475 s on 16 shared cores. All parts passed.
+A whole run of 882ed849 took 475 s on 16 shared cores. All parts passed.
 
 | Part | Seed | Messages | Deliveries | Faults | Remark |
 |---|---|---|---|---|---|
@@ -79,7 +79,15 @@ MQTT forbids that resend. The sessions now start before the faults, and the clie
 
 **The check missed a wrong order** that `OutboxTest` found at the same time: an [entry that the relay finds before its enqueue returns](bugs/outbox-entry-found-before-its-server-is-noted.md). Its outbox apps have no causes that pass only through their server.
 
-The outbox and failover parts passed again on 19691697, which has that fix.
+The last whole run was of 087b1503, which has that fix, and took 380 s. The six parts of the table passed with 283,005 messages, and no subscription ended. Three scripted conditions failed:
+
+| Condition | Cause |
+|---|---|
+| `--exec` processes each message once | Finding 5 |
+| The outcome and the delivery of a message of 0.1.0 compare as `EQUAL` | The old release had stored it twice, and the outcome named the later copy, as the manual allows. The check now compares its deliveries before and after the upgrade. |
+| A start at a message's time has that message | Two servers had delivered different copies, 0.6 s apart, as the manual allows. The check now uses one server. |
+
+Those three parts then passed on c74950d9, which has the fix of finding 5. Nobody else has reviewed the two changed conditions.
 
 ## Findings
 
@@ -89,6 +97,7 @@ The outbox and failover parts passed again on 19691697, which has that fix.
 | 2 | The changelog had no step for the field `firstToken` of `publish --jsonl`. | Added |
 | 3 | Filtered subscribers [end with `CURSOR_TRIMMED`](bugs/trimmed-after-two-faults.md) after a kill and a pause in a merge. | Open |
 | 4 | The audit ignored the gap event of a subscriber whose first subscription came after trimming, and reported 2,972 false violations of P5. | Fixed in the recorder |
+| 5 | `subscribe --exec` [acknowledged a message](bugs/exec-acknowledged-after-signal.md) whose command was killed together with it. | Fixed |
 
 The tester's own checker once reported 758 wrong orders for the TypeScript client. It had sorted the sends of one millisecond arbitrarily.
 
