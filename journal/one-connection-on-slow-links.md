@@ -136,6 +136,6 @@ Failover at 100 msg/s, as the highest latency in ms. Three runs of each version 
 - The four cells above, and messages of 1 MB at 4 Mbit/s.
 - At 2 Mbit/s an excessive publisher splits the view. Admission's first limit is 8 MB/s, and we suspect that 3 s of the link are queued before its first feedback.
 - In the simulator at 3 s, 1 of 11 runs formed no view in 60 s, against none of 14 without the concentrator. The servers of a site pull each other from the tree back to ranges.
-- With the concentrator, a detour was found or judged late at 2 of 9 seeds: 32 s in place of 25, and 22 s in place of 15. Detours have not run over kernel TCP.
-- Every merge begins concentrated. What that costs the railway's merge was not timed.
+- With the concentrator, a detour was found or judged late at 2 of 9 seeds: 32 s in place of 25, and 22 s in place of 15. Its test then failed, so a short path is now concentrated only in a cluster of two sites. That followed the final run, whose clusters have two. Detours have not run over kernel TCP.
+- With three or more sites, a short and narrow link still has several connections. No cell covers that.
 - The simulator has no model of BBR, so only the matrix covers the startup window and the pools.

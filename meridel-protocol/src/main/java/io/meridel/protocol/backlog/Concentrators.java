@@ -114,8 +114,14 @@ final class Concentrators {
     suspendedUntilBySite.put(site, context.getNow() + Timing.TRANSFER_TIMEOUT_MICROS);
   }
 
+  /**
+   * With a third site, ranges move between links, and a forwarder drops the answers to cancelled
+   * requests. Only a long path gains more than that costs.
+   */
   private boolean isConcentrated(String site) {
-    return meter.getPeakBytesPerSecond()
-        < (links.isLongPath(site) ? LONG_PATH_FAST_BYTES_PER_SECOND : FAST_BYTES_PER_SECOND);
+    double bytesPerSecond = meter.getPeakBytesPerSecond();
+    return links.isLongPath(site)
+        ? bytesPerSecond < LONG_PATH_FAST_BYTES_PER_SECOND
+        : bytesPerSecond < FAST_BYTES_PER_SECOND && links.getRoster().getSites().size() <= 2;
   }
 }
