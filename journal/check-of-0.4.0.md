@@ -124,6 +124,10 @@ the recorder's two socket threads got under 2% of a core each, and its new subsc
 The first cannot do the second's checks, and the second cannot run at the first's scale. The load generator and the benchmarks already share the stamp and its checker, apart from two benchmarks that compute the expected message instead.
 The audit's two fault runners share their log's format. One drives the proxy of a local cluster, and the other a host's routes.
 
+## The run after the last fixes
+
+All 14 parts passed on 49bfb977, in 342 s on 16 cores that the project's tests shared. Later commits change only documents.
+
 ## Open
 
 - `QosOrderTest.cutOffServerStoresNoHoldOfAPersistentSessionAfterItsRelease` passed in all 6 cases without the fence, on busy cores. With its wait raised from 0.5 to 1.5 s, 1 of 6 failed. The fix needs a deterministic test.

@@ -244,7 +244,7 @@ The cap of the target, which we added for this run, raised each congestion by up
 |---|---|---|
 | The hot site, in the second merge | 117 to 122 s | Its hosts also publish half of the load. The last of them were only 13 to 25% idle. |
 | site2-10, site13-17 | Still gaining over 200,000 msg/s at the end | The hypervisor withheld a third of their time or more. |
-| site14-1 | **Never** | A fault of the product. After its restart its protocol thread was full at 25,000 msg/s, on a host that was half idle, and later took 7 s for a cycle. |
+| site14-1 | **Never** | A fault of the product. After its restart its protocol thread was full at 25,000 msg/s, on a host that was half idle, and later took 7 s for a cycle. [Three likely causes](flapping-and-overload.md) are removed, and have not run on machines. |
 | site2-22 | Never | Its host measured 60,000 msg/s. At the end it also waited for a request at site14-1. |
 
 **Safety.** The other 316 subscribers delivered the same 81,704,195 messages, with no duplicate and no wrong order. No send was refused before the flapping.
