@@ -82,3 +82,31 @@ initial warm-up, which favours it. The baseline's first run was again the machin
 
 The median rate is 29% higher, and the latency at 50,000 msg/s twice as high. In the same runs, with 15 s of warm-up for every system, Meridel had
 1.25 to 1.43 times Kafka's rate. The 1.76 and 1.80 that we had measured with 8 s did not hold.
+
+## Release 0.4.0 against the baseline and 0.3.0
+
+The baseline and c74950d9 ran alternately on an idle virtual machine of 32 cores, each with its own generator. No run failed a check.
+
+```
+bin/benchmark --dir /dev/shm --size 2KiB --log-budget 3GiB --warmup 1s --duration 3s --trials 3
+bin/benchmark merge --dir /dev/shm --payload json --rtt 80ms --publishers 500 --messages 1200000
+```
+
+The column of 0.3.0 is from other runs, which alternated with builds of 0.4.0: [the railway's merge](merge-bottlenecks.md), [the interfaces](live-limits.md) and, once each, [320 machines](range-fetch-on-machines.md).
+
+| | `baseline` | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| Sustained, thousand msg/s | Over 608; 595; 618 | | 856; 858; 850 |
+| Servers' CPU µs a message there | 21.7; 22.1; 21.8 | | 16.4; 16.9; 16.3 |
+| At 50,000 msg/s: CPU µs a message | 116; 112; 117 | | 62; 61; 64 |
+| p50, ms | 2.4; 2.2; 2.4 | | **6.5; 6.1; 26.1** |
+| p99, ms | 7.3; 3.9; 5.0 | | **187; 20; 219** |
+| Merge of 1.2 million, thousand msg/s | 147; 157; 137 | | 308; 316; 317 |
+| Its live p99, ms | 1,131; 1,417; 1,458 | | 295; 461; 346 |
+| The railway's merge, thousand msg/s | Has no such benchmark | 780; 781; 791 | 2,469; 2,632; 2,286 |
+| 12 Java apps on 8 cores, thousand msg/s | | 196; 245; 265 | 276; 296; 269 |
+| A durable subscriber that acknowledges each message | | 15; 26; 19 | 278; 321; 288 |
+| 320 machines, an even split of 40 s at the peak rate | | Not merged until the load fell | 120 s |
+
+No trial of the baseline failed, so the gain in the sustained rate is at most 44%.
+**The latency at 50,000 msg/s is worse than the baseline's.** The p50 of 6 ms is the trade of [cycle-moderation.md](cycle-moderation.md). That trial follows an overload, of 1.35 million msg/s for 0.4.0 and of 0.7 million for the baseline.
