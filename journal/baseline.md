@@ -110,3 +110,8 @@ The column of 0.3.0 is from other runs, which alternated with builds of 0.4.0: [
 
 No trial of the baseline failed, so the gain in the sustained rate is at most 44%.
 **The latency at 50,000 msg/s is worse than the baseline's.** The p50 of 6 ms is the trade of [cycle-moderation.md](cycle-moderation.md). That trial follows an overload, of 1.35 million msg/s for 0.4.0 and of 0.7 million for the baseline.
+The overload does not explain the p99: with `--trials 0`, 49bfb977 had a p50 of 8.5 to 9.2 ms and a p99 of 199 to 213 ms in three runs on another idle machine. **That is not traced.**
+So constant a value suggests a timer of 200 ms, such as the wait for a copy in the site, or TCP's retransmission. f177b18b had it too, with 179 to 334 ms.
+
+A comparison of the railway's merge before and after [the concentrators](one-connection-on-slow-links.md) is void: its machine waited for its host about as long as it ran, and five of six merges hit our timeout. The sixth, with them, reached 1.8 million msg/s for 20 million messages.
+On that machine two of three latency trials of 49bfb977 had a p99 of 3 to 4 s, and none of f177b18b. The idle machine did not repeat that.
